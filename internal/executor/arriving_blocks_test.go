@@ -31,7 +31,7 @@ func (c *growingChain) hideBlocks(response *http.Response) io.Reader {
 	path := response.Request.URL.Path
 	var epoch, segment protocol.Uint64
 	blockCount := c.genesis.BlocksPerSegment
-	count, _ := fmt.Sscanf(strings.Replace(path, "witnesses", "segments", 1), "/v1/segments/%d/%d/%d",
+	count, _ := fmt.Sscanf(strings.Replace(path, "v2/manifests", "v1/witnesses", 1), "/v1/witnesses/%d/%d/%d",
 		&epoch, &segment, &blockCount)
 	var message map[string]any
 	switch {
@@ -55,7 +55,7 @@ func (c *growingChain) hideBlocks(response *http.Response) io.Reader {
 func TestBlocksAreProvedBeforeTheirSegmentIsComplete(t *testing.T) {
 	const segment = 5
 	for cacheEpochs, expectedPath := range map[int]string{
-		0: chain.FormatWitnessPath(2, segment), 2: chain.FormatSegmentPath(2, segment),
+		0: chain.FormatPrefixPath(chain.FormatWitnessPath(2, segment), 3), 2: chain.FormatManifestPath(2, segment, 3),
 	} {
 		t.Run(fmt.Sprint("cache_epochs=", cacheEpochs), func(t *testing.T) {
 			f := newLargeFixture(t)
@@ -71,7 +71,7 @@ func TestBlocksAreProvedBeforeTheirSegmentIsComplete(t *testing.T) {
 			s := startSession(t, f.client, Request{Job: f.newJob(segment).RemoveSeal(), Purpose: PurposeOptional})
 			growing.head.Store(lastBlock - 1)
 			require.Eventually(t, func() bool {
-				_, isServed := growing.servedPaths.Load(chain.FormatPrefixPath(expectedPath, 3))
+				_, isServed := growing.servedPaths.Load(expectedPath)
 				return isServed
 			}, rolluptest.Timeout, rolluptest.PollInterval)
 			require.Empty(t, s.outcomes)

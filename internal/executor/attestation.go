@@ -87,8 +87,6 @@ func (a *attestation) computeTrace(ctx context.Context, assignment worker.Assign
 	return trace, nil
 }
 
-func (*attestation) pauseBackgroundWork() (resume func()) { return func() {} }
-
 func (a *attestation) checkHealth() (canProve bool, err error) {
 	err = a.health.CheckReadiness()
 	return err == nil, err

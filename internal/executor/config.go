@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"arbiter/internal/fleet/cost"
+	"arbiter/internal/fleet/placement"
 	"arbiter/internal/fleet/wire"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	maxCacheEpochs = 512
+	maxCacheEpochs = placement.MaxEpochCount
 	maxProofCost   = config.Duration(24 * time.Hour)
 )
 
@@ -36,6 +37,8 @@ type Config struct {
 	RollupURLs   []string        `toml:"rollup_urls" comment:"Further rollup nodes."`
 	CacheDir     config.Path     `toml:"cache_dir" comment:"Directory for prefetched data and the last known rules. An empty value disables both."`
 	CacheEpochs  int             `toml:"cache_epochs" comment:"Unresolved epochs to prefetch, the oldest first. One takes 2.6 GB at full size."`
+	CacheSizeMB  int             `toml:"cache_size_mb,omitempty" comment:"Most disk space for prefetched data. 0 selects 3000 for each of cache_epochs."`
+	DataListen   string          `toml:"data_listen,omitempty" comment:"host:port at which workers and executors read that data, with mutual TLS. Set it only on a host without a rollup node."`
 	Slots        int             `toml:"slots" comment:"Tasks computed at once. Each uses one core. 0 uses the spare cores: all but one, at a low CPU priority."`
 	ProofCost    config.Duration `toml:"proof_cost" comment:"CPU time of one proof, re-execution included, if it is not split."`
 	ProofProfile cost.Profile    `toml:"proof_profile,omitempty" comment:"How that time is divided among a proof's tasks: default or expensive."`
@@ -68,6 +71,7 @@ func (c *Config) Validate() error {
 		config.CheckRange("cache_epochs", c.CacheEpochs, 0, maxCacheEpochs),
 		config.CheckRange("slots", c.Slots, 0, wire.MaxSlotCount),
 		c.GetProving().validateProving(),
+		c.getDataSettings().validate(),
 		c.Key.Validate("key"),
 		c.TLS.Validate("tls"),
 	}

@@ -23,6 +23,7 @@ type handler struct {
 	settings *Config
 	domain   *protocol.Domain
 	rules    *ruleFollower
+	data     *segmentData
 	backend  backend
 	queue    *queue
 	// instanceID is Info.InstanceID.

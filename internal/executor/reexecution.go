@@ -144,8 +144,6 @@ func (r *reexecution) isSealed(ctx context.Context, job Job, inputsHash protocol
 	return err == nil && hashes[job.Segment] == inputsHash
 }
 
-func (r *reexecution) pauseBackgroundWork() (resume func()) { return r.source.PauseVerification() }
-
 // checkHealth reports that cached segments stay provable without any rollup node.
 func (r *reexecution) checkHealth() (canProve bool, err error) {
 	err = r.source.CheckReadiness()

@@ -41,7 +41,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	if err != nil {
 		return err
 	}
-	h, closeHandler, err := newHandler(ctx, &settings, runtime)
+	h, closeHandler, err := newHandler(ctx, &settings, identity, runtime)
 	if err != nil {
 		return err
 	}
@@ -68,6 +68,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 		}
 		h.backend.run(ctx)
 	})
+	start(func() { h.data.runCoordinator(ctx) })
 	start(func() { h.queue.run(ctx) })
 	start(func() { h.queue.serveLocalWorker(ctx, local) })
 	for _, address := range settings.Peers {
@@ -77,6 +78,9 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 			if err != nil {
 				return fmt.Errorf("peers has %q: %w", address, err)
 			}
+			joinContext, leave := context.WithCancel(ctx)
+			defer leave() // The peer may be this executor itself.
+			start(func() { h.data.joinExecutor(joinContext, peer) })
 			h.workForPeer(ctx, local, peer, runtime.Logger.With("peer", address))
 			return peer.Close()
 		})
@@ -92,7 +96,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 }
 
 func newHandler(
-	ctx context.Context, settings *Config, runtime *service.Runtime,
+	ctx context.Context, settings *Config, identity *pki.Identity, runtime *service.Runtime,
 ) (_ *handler, closeHandler func(), _ error) {
 	domain, err := config.LoadGenesis(settings.Genesis)
 	if err != nil {
@@ -113,7 +117,8 @@ func newHandler(
 		instanceID: rand.Uint64() | 1, startTime: time.Now(),
 	}
 	options := witness.Options{
-		Domain: domain, URLs: settings.getRollupURLs(), MaxIdleWitnesses: settings.Slots, Logger: runtime.Logger,
+		Domain: domain, URLs: settings.getRollupURLs(), SlotCount: settings.Slots, Identity: identity,
+		Logger: runtime.Logger,
 	}
 	directory := string(settings.CacheDir)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -134,7 +139,10 @@ func newHandler(
 	if settings.ProofSystem == Attestation {
 		h.backend = newAttestation(reader, runtime.Logger)
 	} else {
-		h.backend = newReexecution(&domain.Genesis, layout, newWitnessSource(options, runtime))
+		if h.data, err = openSegmentData(ctx, settings.getDataSettings(), options, runtime); err != nil {
+			return nil, nil, err
+		}
+		h.backend = newReexecution(&domain.Genesis, layout, h.data.source)
 	}
 	return h, func() {
 		reader.nodes.Close()
@@ -149,20 +157,12 @@ func addGauge(runtime *service.Runtime, name, help string, getValue func() int) 
 		func() float64 { return float64(getValue()) })
 }
 
-func newWitnessSource(options witness.Options, runtime *service.Runtime) *witness.Source {
-	source := witness.NewSource(options)
-	addGauge(runtime, "arbiter_executor_cached_segments", "Segments that need no download.", source.CountCachedSegments)
-	addGauge(runtime, "arbiter_executor_verified_segments", "Cached segments that are correct.",
-		source.CountVerifiedSegments)
-	return source
-}
-
 func newLocalWorker(h *handler, name string, hasLowPriority bool, runtime *service.Runtime) *worker.Worker {
 	records, slotCount := tasklog.New(), h.settings.Slots
 	local := worker.New(worker.Options{
 		Genesis: &h.domain.Genesis, SlotCount: slotCount, HasLowPriority: hasLowPriority,
-		System:  &standIn{backend: h.backend, model: h.settings.getCostModel(), blockCount: h.queue.layout.BlockCount},
-		Records: records, Logger: runtime.Logger,
+		System: &standIn{backend: h.backend, model: h.settings.getCostModel(), blockCount: h.queue.layout.BlockCount},
+		Data:   h.data.getDataSource(), Records: records, Logger: runtime.Logger,
 	})
 	runtime.HandlePrivate("GET "+tasklog.Path, records.NewHandler(name, slotCount))
 	addGauge(runtime, "arbiter_executor_slots", "Configured slots.", func() int { return slotCount })
@@ -188,6 +188,7 @@ func serveDeployment(ctx context.Context, h *handler, identity *pki.Identity, ru
 	queuepb.RegisterQueueServer(server.ForRole(pki.RoleProver), queueService{handler: h})
 	fleetpb.RegisterFleetServer(server.ForRole(pki.RoleExecutor), fleetService{handler: h})
 	workerpb.RegisterInventoryServer(server.ForRole(pki.RoleOperator), inventoryService{queue: h.queue})
+	h.data.registerCoordinator(server.ForRole(pki.RoleExecutor))
 	runtime.SetReadiness(h.checkReadiness)
 	runtime.Logger.Info("executor is serving",
 		"address", listener.Addr(), "slots", h.settings.Slots, "proof_cost", h.settings.ProofCost)

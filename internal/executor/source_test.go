@@ -18,7 +18,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/node/nodetest"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
@@ -109,7 +108,7 @@ func newWrongNodeFixture(t *testing.T) *fixture {
 	f := newLargeFixture(t)
 	f.config.CacheEpochs = 2
 	f.config.RollupURL = f.startProxy(t, "/", func(response *http.Response) io.Reader {
-		if response.ContentLength < 1000 {
+		if response.ContentLength >= 0 && response.ContentLength < 1000 {
 			return response.Body
 		}
 		return corruptBody(response)
@@ -118,23 +117,10 @@ func newWrongNodeFixture(t *testing.T) *fixture {
 	return f
 }
 
-func TestWrongCacheIsReplacedBeforeAnyJob(t *testing.T) {
-	f := newWrongNodeFixture(t)
-	server := nodetest.Start(t, f.node.Domain)
-	firstSeal, _ := f.node.GetEpoch(t, 1)
-	for _, seal := range []protocol.Seal{firstSeal, f.seal} {
-		_, err := server.Client.SignAndSubmit(t.Context(), f.node.Sequencer, &protocol.Submission{Seal: &seal})
-		require.NoError(t, err)
-	}
-	f.config.ArbiterURLs = []string{server.URL}
-	f.startExecutor(t).waitForGauge(t, "arbiter_executor_verified_segments", 16)
-	f.stopNode()
-	f.requireProof(t, 4)
-}
-
-func TestOneHonestNodeOutweighsAWrongCacheAndAWrongNode(t *testing.T) {
+func TestWrongNodeDoesNotSpoilTheCache(t *testing.T) {
 	f := newWrongNodeFixture(t)
 	f.startExecutor(t).waitForGauge(t, "arbiter_executor_cached_segments", 16)
+	f.stopNode()
 	f.requireProof(t, 4)
 }
 
@@ -225,12 +211,12 @@ func TestUnusableNodeIsReportedWithoutItsAPIKey(t *testing.T) {
 	require.NotContains(t, info.NotReadyReason+f.runtime.CheckReadiness().Error(), apiKey)
 }
 
-func TestPrefetchReturnsToTheFirstNode(t *testing.T) {
+func TestPrefetchLeavesTheFirstNodeOnlyAfterAFailure(t *testing.T) {
 	t.Parallel()
-	failedPath := chain.FormatSegmentPath(1, 6)
+	failedPath := chain.FormatChunksPath(2, 6, 0, 4)
 	for statusCode, expectedPaths := range map[int][]string{
 		http.StatusNotFound:   {failedPath},
-		http.StatusBadGateway: {failedPath, chain.FormatSegmentPath(1, 7)},
+		http.StatusBadGateway: {failedPath, chain.FormatChunksPath(2, 7, 0, 4)},
 	} {
 		t.Run(http.StatusText(statusCode), func(t *testing.T) {
 			f := newLargeFixture(t)
@@ -240,10 +226,8 @@ func TestPrefetchReturnsToTheFirstNode(t *testing.T) {
 				return response.Body
 			})
 			var secondNodePaths sync.Map
-			f.config.RollupURLs = []string{f.startProxy(t, "/", func(response *http.Response) io.Reader {
-				if response.ContentLength > 1000 {
-					secondNodePaths.Store(response.Request.URL.Path, true)
-				}
+			f.config.RollupURLs = []string{f.startProxy(t, "/v2/chunks/", func(response *http.Response) io.Reader {
+				secondNodePaths.Store(response.Request.URL.Path, true)
 				return response.Body
 			})}
 			f.startExecutor(t).waitForGauge(t, "arbiter_executor_cached_segments", 16)

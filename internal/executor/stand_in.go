@@ -22,8 +22,6 @@ type backend interface {
 	computePostRoot(ctx context.Context, assignment worker.Assignment, reportStep func()) (protocol.Hash, error)
 	// computeTrace implements worker.ProofSystem's Confirm.
 	computeTrace(ctx context.Context, assignment worker.Assignment, reportStep func()) (fleet.Trace, error)
-	// pauseBackgroundWork leaves the cores to a task until it calls resume.
-	pauseBackgroundWork() (resume func())
 	// checkHealth returns an error if the source of data is unusable, and whether tasks can succeed.
 	checkHealth() (canProve bool, err error)
 	// run performs the background work until ctx ends.
@@ -43,9 +41,6 @@ type standIn struct {
 func (s *standIn) chargeTask(
 	ctx context.Context, assignment worker.Assignment, work func(reportStep func()) error, onProgress func(float64),
 ) error {
-	if !assignment.IsBackground() {
-		defer s.backend.pauseBackgroundWork()()
-	}
 	meter := cost.StartMeter()
 	defer meter.Stop()
 	if err := work(func() { assignment.ReportCPUTime(meter.GetCPUTime()) }); err != nil {

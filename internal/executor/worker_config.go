@@ -20,12 +20,14 @@ import (
 type WorkerConfig struct {
 	service.Settings
 	connect.Endpoints
-	ID         string      `toml:"id" comment:"Name in arbiter workers. It must be unique. An empty value uses the host name and a random suffix."`
-	Genesis    config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
-	Executors  []string    `toml:"executors" comment:"worker_listen address of each executor that may use the slots."`
-	RollupURLs []string    `toml:"rollup_urls" comment:"HTTP URL of each rollup node."`
-	DataDir    config.Path `toml:"data_dir" comment:"Directory for the data of segments. Each worker on a machine needs its own. Its loss costs only downloads."`
-	Slots      int         `toml:"slots" comment:"Tasks computed at once. Each uses one core. 0 uses all cores."`
+	ID          string      `toml:"id" comment:"Name in arbiter workers. It must be unique. An empty value uses the host name and a random suffix."`
+	Genesis     config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
+	Executors   []string    `toml:"executors" comment:"worker_listen address of each executor that may use the slots."`
+	RollupURLs  []string    `toml:"rollup_urls" comment:"HTTP URL of each rollup node."`
+	DataDir     config.Path `toml:"data_dir" comment:"Directory for the data of segments. Each worker on a machine needs its own. Its loss costs only downloads."`
+	CacheSizeMB int         `toml:"cache_size_mb" comment:"Most disk space for that data. 0 downloads each task's data at its start."`
+	DataListen  string      `toml:"data_listen" comment:"host:port at which other workers read that data, with mutual TLS. Port 0 selects a free one. An empty value disables it."`
+	Slots       int         `toml:"slots" comment:"Tasks computed at once. Each uses one core. 0 uses all cores."`
 	Proving
 	TLS pki.Files `toml:"tls" comment:"Certificate with the worker role."`
 }
@@ -56,7 +58,9 @@ func (p Proving) validateProving() error {
 
 // DefaultWorkerConfig returns the values of omitted keys.
 func DefaultWorkerConfig() WorkerConfig {
-	return WorkerConfig{DataDir: "data", Proving: new(DefaultConfig()).GetProving()}
+	return WorkerConfig{
+		DataDir: "data", CacheSizeMB: workerCacheSizeMB, DataListen: ":0", Proving: new(DefaultConfig()).GetProving(),
+	}
 }
 
 // Validate returns an error that names each invalid field. It permits empty rollup_urls, which `arbiter init` writes
@@ -69,6 +73,7 @@ func (c *WorkerConfig) Validate() error {
 		config.CheckRequired("data_dir", c.DataDir),
 		config.CheckRange("slots", c.Slots, 0, wire.MaxSlotCount),
 		c.validateProving(),
+		c.getDataSettings().validate(),
 		c.TLS.Validate("tls"),
 	}
 	if c.ID != "" {

@@ -59,15 +59,16 @@ func RunWrappedWorker(
 	}
 	defer lock.Close()
 	layout := fleet.NewLayout(&domain.Genesis, settings.GetCostModel())
-	backend, closeBackend, err := newWorkerBackend(&settings, domain, layout, runtime)
+	p := &workerProcess{settings: &settings, domain: domain, runtime: runtime, records: tasklog.New()}
+	backend, closeBackend, err := p.openBackend(ctx, layout, identity)
 	if err != nil {
 		return err
 	}
 	defer closeBackend()
-	p := &workerProcess{settings: &settings, domain: domain, runtime: runtime, records: tasklog.New()}
 	p.worker = worker.New(worker.Options{
 		Genesis: &domain.Genesis, SlotCount: settings.Slots, Records: p.records, Logger: runtime.Logger,
 		System: wrap(&standIn{backend: backend, model: settings.GetCostModel(), blockCount: layout.BlockCount}),
+		Data:   p.data.getDataSource(),
 	})
 	addGauge(runtime, "arbiter_worker_slots", "Configured slots.", func() int { return settings.Slots })
 	addGauge(runtime, "arbiter_worker_busy_slots", "Slots that run a task.", p.worker.CountBusySlots)
@@ -84,9 +85,11 @@ func generateWorkerID() string {
 	return fmt.Sprintf("%s-%08x", host, rand.Uint32())
 }
 
-func newWorkerBackend(
-	settings *WorkerConfig, domain *protocol.Domain, layout fleet.Layout, runtime *service.Runtime,
-) (_ backend, closeBackend func(), _ error) {
+// openBackend also sets p.data.
+func (p *workerProcess) openBackend(
+	ctx context.Context, layout fleet.Layout, identity *pki.Identity,
+) (_ backend, closeBackend func(), err error) {
+	settings, domain, runtime := p.settings, p.domain, p.runtime
 	// All workers have the same list, and prefer its first node.
 	urls := slices.Clone(settings.RollupURLs)
 	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
@@ -97,10 +100,14 @@ func newWorkerBackend(
 		}
 		return newAttestation(reader, runtime.Logger), reader.nodes.Close, nil
 	}
-	source := witness.NewSource(witness.Options{
-		Domain: domain, URLs: urls, MaxIdleWitnesses: settings.Slots, Logger: runtime.Logger,
-	})
-	return newReexecution(&domain.Genesis, layout, source), func() {}, nil
+	p.data, err = openSegmentData(ctx, settings.getDataSettings(), witness.Options{
+		Domain: domain, URLs: urls, IsWorker: true, SlotCount: settings.Slots, Identity: identity,
+		CacheDirectory: string(settings.DataDir), CacheEpochs: maxCacheEpochs, Logger: runtime.Logger,
+	}, runtime)
+	if err != nil {
+		return nil, nil, err
+	}
+	return newReexecution(&domain.Genesis, layout, p.data.source), func() {}, nil
 }
 
 // workerProcess is the state of RunWorker.
@@ -110,6 +117,7 @@ type workerProcess struct {
 	runtime  *service.Runtime
 	worker   *worker.Worker
 	records  *tasklog.Log
+	data     *segmentData
 }
 
 func (p *workerProcess) serveExecutors(ctx context.Context, identity *pki.Identity) error {
@@ -139,7 +147,9 @@ func (p *workerProcess) serveExecutors(ctx context.Context, identity *pki.Identi
 			p.worker.Connect(ctx, connection, wire.Identity{ID: p.settings.ID, GenesisHash: p.domain.GenesisHash},
 				p.runtime.Logger.With("executor", p.settings.Executors[index]))
 		})
+		group.Go(func() { p.data.joinExecutor(ctx, connection) })
 	}
+	group.Go(func() { p.data.runSource(ctx) })
 	group.Go(func() { revocations.run(ctx) })
 	// The upload outlasts the tasks, so that it includes those that the exit cancels.
 	uploadContext, stopUpload := context.WithCancel(context.WithoutCancel(ctx))

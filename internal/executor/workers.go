@@ -29,6 +29,7 @@ func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity, runti
 		return pki.CheckNotRevoked(certificate, h.rules.revocations.GetSerials())
 	})
 	fleetpb.RegisterFleetServer(server.ForRole(pki.RoleWorker), fleetService{handler: h})
+	h.data.registerCoordinator(server.ForRole(pki.RoleWorker))
 	addWorkerGauges(runtime, h.queue)
 	inbox := new(tasklog.Inbox)
 	runtime.HandlePrivate("GET "+tasklog.InboxPath, inbox.NewHandler())

@@ -1,11 +1,14 @@
 package rollup
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 )
 
@@ -18,16 +21,27 @@ const (
 
 // bandwidthLimit paces all large downloads to other hosts together. They would otherwise fill the queue of the link,
 // and delay the messages of the replica and the agents on this host.
-type bandwidthLimit struct{ limiter *rate.Limiter }
-
-func newBandwidthLimit(mbps int) bandwidthLimit {
-	return bandwidthLimit{rate.NewLimiter(rate.Limit(mbps)*1e6/8, 2*pacedWriteSize)}
+type bandwidthLimit struct {
+	limiter *rate.Limiter
+	// sentSize counts the paced bytes.
+	sentSize atomic.Uint64
 }
 
-func (l bandwidthLimit) wrap(handler http.Handler) http.Handler {
+func newBandwidthLimit(mbps int) *bandwidthLimit {
+	bytesPerSecond := rate.Limit(cmp.Or(mbps, defaultDownloadMbps)) * 1e6 / 8
+	return &bandwidthLimit{limiter: rate.NewLimiter(bytesPerSecond, 2*pacedWriteSize)}
+}
+
+func (l *bandwidthLimit) registerMetric(registry *prometheus.Registry) {
+	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "arbiter_rollup_remote_data_bytes_total", Help: "Large downloads sent to other hosts.",
+	}, func() float64 { return float64(l.sentSize.Load()) }))
+}
+
+func (l *bandwidthLimit) wrap(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !isFromOwnHost(request) {
-			writer = &pacedWriter{ResponseWriter: writer, ctx: request.Context(), limiter: l.limiter}
+			writer = &pacedWriter{ResponseWriter: writer, ctx: request.Context(), limit: l}
 		}
 		handler.ServeHTTP(writer, request)
 	})
@@ -42,17 +56,18 @@ func isFromOwnHost(request *http.Request) bool {
 
 type pacedWriter struct {
 	http.ResponseWriter
-	ctx     context.Context
-	limiter *rate.Limiter
+	ctx   context.Context
+	limit *bandwidthLimit
 }
 
 func (w *pacedWriter) Write(data []byte) (writtenSize int, err error) {
 	for chunk := range slices.Chunk(data, pacedWriteSize) {
-		if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
+		if err := w.limit.limiter.WaitN(w.ctx, len(chunk)); err != nil {
 			return writtenSize, err
 		}
 		size, err := w.ResponseWriter.Write(chunk)
 		writtenSize += size
+		w.limit.sentSize.Add(uint64(size))
 		if err != nil {
 			return writtenSize, err
 		}

@@ -2,14 +2,12 @@ package rollup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"arbiter/internal/platform/gateway"
@@ -20,6 +18,8 @@ import (
 // maxBufferedWitnessSize is the size up to which witnesses are scheduled like calls, not like large downloads.
 const maxBufferedWitnessSize = 1 << 20
 
+var errNoBlocks = errors.New("expected a positive block count")
+
 // download is a route that serves executors. It supports Range requests.
 type download struct {
 	store  *store
@@ -29,9 +29,9 @@ type download struct {
 // selection is an epoch whose parent is complete, a valid segment index, and a number of that segment's first blocks.
 type selection struct{ epoch, segment, blockCount protocol.Uint64 }
 
-func registerDownloads(server *gateway.Server, s *store, bandwidthMbps int) {
+// registerDownloads also serves /v1/segments and /v1/ledgers, from which earlier releases' executors prefetch.
+func registerDownloads(server *gateway.Server, s *store, limit *bandwidthLimit) {
 	witnessSize := s.config.GetBulkWitnessSize(s.genesis)
-	limit := newBandwidthLimit(cmp.Or(bandwidthMbps, defaultDownloadMbps))
 	handleBulk := func(pattern string, handler http.Handler) { server.HandleDownload(pattern, limit.wrap(handler)) }
 	if witnessSize <= maxBufferedWitnessSize {
 		handleBulk = server.Handle
@@ -40,10 +40,11 @@ func registerDownloads(server *gateway.Server, s *store, bandwidthMbps int) {
 		handleBulk("GET /v1/witnesses"+suffix, download{s, s.encodeWitness})
 		handleBulk("GET /v1/segments"+suffix, download{s, s.encodeSegment})
 	}
-	encodeLedger := func(ctx context.Context, selected selection) ([]byte, error) {
-		return s.rebuildLedger(ctx, s.genesis.EpochEndBlock(selected.epoch-1))
-	}
-	handleBulk("GET /v1/ledgers/{epoch}", download{s, encodeLedger})
+	handleBulk("GET /v1/ledgers/{epoch}", download{s, s.encodeLedger})
+	handleBulk(chain.LedgerPattern, download{s, s.encodeLedger})
+	chunks := newChunkServer(s)
+	server.HandleDownload(chain.ChunksPattern, limit.wrap(http.HandlerFunc(chunks.serveChunks)))
+	server.Handle("GET /v2/manifests/{epoch}/{segment}/{blocks}", download{s, chunks.encodeManifest})
 	encodeHashes := func(_ context.Context, selected selection) ([]byte, error) {
 		return s.getSegmentHashes(selected.epoch)
 	}
@@ -60,40 +61,49 @@ func registerDownloads(server *gateway.Server, s *store, bandwidthMbps int) {
 	}))
 }
 
+// parseSelection answers the request itself unless it selects an epoch whose parent is complete.
+func (s *store) parseSelection(writer http.ResponseWriter, request *http.Request) (_ chain.Selection, isValid bool) {
+	selected, err := chain.ParseSelection(s.genesis, request)
+	switch {
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	case selected.Epoch == 0 || selected.Epoch > s.getCompletedEpoch()+1:
+		writeDownloadError(writer, fmt.Errorf("epoch %d: %w", selected.Epoch, errNotProduced))
+	default:
+		return selected, true
+	}
+	return selected, false
+}
+
+func writeDownloadError(writer http.ResponseWriter, err error) {
+	code := http.StatusInternalServerError
+	if errors.Is(err, errNotFound) {
+		code = http.StatusNotFound
+	} else if errors.Is(err, errNoBlocks) {
+		code = http.StatusBadRequest
+	}
+	http.Error(writer, err.Error(), code)
+}
+
 func (d download) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	epoch, epochErr := strconv.ParseUint(request.PathValue("epoch"), 10, 64)
-	segment, segmentErr := strconv.ParseUint(cmp.Or(request.PathValue("segment"), "0"), 10, 64)
-	segmentCount := d.store.genesis.SegmentCount()
-	if epochErr != nil || segmentErr != nil || segment >= uint64(segmentCount) {
-		message := fmt.Sprintf("expected a decimal epoch and a decimal segment less than %d", segmentCount)
-		http.Error(writer, message, http.StatusBadRequest)
-		return
-	}
-	maxBlockCount := uint64(d.store.genesis.BlocksPerSegment)
-	blockCount, err := strconv.ParseUint(cmp.Or(request.PathValue("blocks"), fmt.Sprint(maxBlockCount)), 10, 64)
-	if err != nil || blockCount == 0 || blockCount > maxBlockCount {
-		message := fmt.Sprintf("expected a decimal block count from 1 to %d", maxBlockCount)
-		http.Error(writer, message, http.StatusBadRequest)
-		return
-	}
-	if epoch == 0 || epoch > uint64(d.store.getCompletedEpoch())+1 {
-		http.Error(writer, fmt.Sprintf("epoch %d: %v", epoch, errNotProduced), http.StatusNotFound)
+	selected, isValid := d.store.parseSelection(writer, request)
+	if !isValid {
 		return
 	}
 	data, err := d.encode(request.Context(),
-		selection{protocol.Uint64(epoch), protocol.Uint64(segment), protocol.Uint64(blockCount)})
-	switch {
-	case errors.Is(err, errNotFound):
-		http.Error(writer, err.Error(), http.StatusNotFound)
-	case err != nil:
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-	default:
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(data))
+		selection{selected.Epoch, protocol.Uint64(selected.Segment), protocol.Uint64(selected.BlockCount)})
+	if err != nil {
+		writeDownloadError(writer, err)
+		return
 	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(data))
 }
 
 func (s *store) encodeSegment(_ context.Context, selected selection) ([]byte, error) {
+	if selected.blockCount == 0 {
+		return nil, errNoBlocks
+	}
 	witness, err := s.buildSegment(selected)
 	if err != nil {
 		return nil, err
@@ -103,6 +113,9 @@ func (s *store) encodeSegment(_ context.Context, selected selection) ([]byte, er
 
 // encodeWitness omits the segment hashes while the epoch is incomplete, and for a part of a segment.
 func (s *store) encodeWitness(ctx context.Context, selected selection) ([]byte, error) {
+	if selected.blockCount == 0 {
+		return nil, errNoBlocks
+	}
 	witness, err := s.buildSegment(selected)
 	if err != nil {
 		return nil, err
@@ -120,6 +133,19 @@ func (s *store) encodeWitness(ctx context.Context, selected selection) ([]byte, 
 	}
 	prefix, err := witness.EncodePrefix()
 	return slices.Concat(prefix, ledger), err
+}
+
+func (s *store) encodeLedger(ctx context.Context, selected selection) ([]byte, error) {
+	parent, err := s.getParentBlock(selected)
+	if err != nil {
+		return nil, err
+	}
+	return s.rebuildLedger(ctx, parent.Number)
+}
+
+// getParentBlock returns the block before the selected ones.
+func (s *store) getParentBlock(selected selection) (*chain.Block, error) {
+	return s.getBlock(s.genesis.SegmentEndBlock(selected.epoch, selected.segment) - s.genesis.BlocksPerSegment)
 }
 
 // getResolvedEpoch returns 0 until the arbiter has answered.

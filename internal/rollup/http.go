@@ -29,7 +29,7 @@ func newNamespaces(store *store, access *chainAccess) map[string]any {
 	}
 }
 
-func newGateway(settings *Config, access *chainAccess) (*gateway.Server, error) {
+func newGateway(settings *Config, access *chainAccess, limit *bandwidthLimit) (*gateway.Server, error) {
 	handler := rpc.NewServer()
 	for namespace, receiver := range newNamespaces(access.store, access) {
 		if err := handler.RegisterName(namespace, receiver); err != nil {
@@ -46,7 +46,7 @@ func newGateway(settings *Config, access *chainAccess) (*gateway.Server, error) 
 	})
 	server.HandleRPC(handler)
 	server.Handle("GET "+opstack.TracePath+"{epoch}", http.HandlerFunc(access.store.serveTraces))
-	registerDownloads(server, access.store, settings.DownloadMbps)
+	registerDownloads(server, access.store, limit)
 	return server, nil
 }
 

@@ -132,7 +132,8 @@ func (n *node) openChain(ctx context.Context) (*writer, error) {
 
 func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) error {
 	access := &chainAccess{store: n.store, withLog: n.disagreements.withLog, checkCanSettle: n.checkCanSettle}
-	server, err := newGateway(n.settings, access)
+	limit := newBandwidthLimit(n.settings.DownloadMbps)
+	server, err := newGateway(n.settings, access, limit)
 	if err != nil {
 		return err
 	}
@@ -162,6 +163,7 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 	n.syncErr.Store(&service.ErrStarting)
 	n.runtime.SetReadiness(n.checkReadiness)
 	registerMetrics(n.runtime.Registry, n.store, n.log, server)
+	limit.registerMetric(n.runtime.Registry)
 	n.runtime.Logger.Info("rollup node is serving", "address", userListener.Addr(), "block", n.store.GetHead().Number)
 
 	tasks, ctx := errgroup.WithContext(ctx)

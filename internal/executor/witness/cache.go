@@ -1,192 +1,242 @@
 package witness
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"sync"
-	"sync/atomic"
 
+	"arbiter/internal/fleet/placement"
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
 )
 
-var errNotCached = errors.New("the segment is not cached")
+var (
+	errNotCached = errors.New("the segment is not cached")
+	errFull      = errors.New("the cache has no space")
+)
 
-// extent is a range of an epoch's file.
+// cache holds chunks and ledgers that have matched a manifest. Its files have at most maxSize bytes together. It is
+// safe for concurrent use.
+type cache struct {
+	layout    placement.Layout
+	directory string
+	maxSize   int64
+
+	// mutex guards the following fields, and those of the epochs. It is not held during a read or a write.
+	mutex  sync.Mutex
+	epochs map[protocol.Uint64]*cachedEpoch
+	size   int64
+}
+
+// cachedEpoch is one append-only file. The file is unlinked, so it needs neither a format nor a clean-up.
+type cachedEpoch struct {
+	file     *os.File
+	size     int64
+	segments map[int]cachedSegment
+	// inventory describes segments. It is replaced, and never modified.
+	inventory     placement.EpochInventory
+	segmentHashes []protocol.Hash
+}
+
+type cachedSegment struct {
+	parent chain.Block
+	// chunks has those of the first blocks. Its elements never change.
+	chunks []extent
+	// ledger is the ledger before the segment. Its size is 0 if it is not stored.
+	ledger extent
+}
+
+// extent is a range of an epoch's file. A read fails once the epoch has been dropped.
 type extent struct {
+	file   *os.File
 	offset int64
 	size   int
 }
 
-type cachedSegment struct {
-	// encoding is the segment's witness without its ledger.
-	encoding extent
-	// ledger is the ledger before the segment. Its size is 0 if it has to be derived from an earlier segment's.
-	ledger extent
-}
-
-// epochCache holds the first segments of an epoch in one append-only file. The file is unlinked, so it needs neither a
-// format nor a clean-up.
-type epochCache struct {
-	epoch         protocol.Uint64
-	segmentCount  int
-	file          *os.File
-	firstLedger   extent
-	segmentHashes atomic.Pointer[[]protocol.Hash]
-	// verifiedCount is the number of leading segments that have been executed against the seal.
-	verifiedCount atomic.Int64
-	// mutex guards the slice segments, whose elements never change.
-	mutex    sync.Mutex
-	segments []cachedSegment
-
-	// The prefetching goroutine owns the remaining fields. ledger is the ledger after the last of segments.
-	ledger chain.Ledger
-	// storedLedger is the copy of ledger in the file. Its size is 0 if there is none.
-	storedLedger extent
-	fileSize     int64
-	// replaySize is the size of the segments since the last stored ledger.
-	replaySize int
-	// verifiedRoot is the root after the verified segments.
-	verifiedRoot protocol.Hash
-}
-
-func newEpochCache(
-	directory string, epoch protocol.Uint64, segmentCount int, ledger chain.Ledger,
-) (*epochCache, error) {
-	if err := ledger.CheckSize(); err != nil {
-		return nil, fmt.Errorf("%w for epoch %d: %w", errWrongCache, epoch, err)
+func (e extent) readInto(buffer []byte) error {
+	if _, err := e.file.ReadAt(buffer[:e.size], e.offset); err != nil {
+		return fmt.Errorf("read from the cache: %w", err)
 	}
-	file, err := os.CreateTemp(directory, "epoch-")
-	if err != nil {
-		return nil, err
-	}
-	cache := &epochCache{epoch: epoch, segmentCount: segmentCount, file: file, ledger: ledger}
-	if err := errors.Join(os.Remove(file.Name()), cache.storeLedger()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	cache.firstLedger = cache.storedLedger
-	return cache, nil
-}
-
-func (c *epochCache) listSegments() []cachedSegment {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.segments
-}
-
-func (c *epochCache) countSegments() int { return len(c.listSegments()) }
-
-// appendSegment stores the next segment, and then prepares for the following one while jobs can already use this one.
-//
-// It stores the ledger whenever the segments since the last copy are as large as the ledger, so that copies take about
-// half of the file and a job replays at most a ledger's size. The last segment always has a copy, because a validity
-// proof waits for its job.
-func (c *epochCache) appendSegment(encoding []byte) error {
-	witness, err := chain.DecodeWitness(encoding)
-	if err != nil {
-		return err
-	}
-	stored, err := c.appendData(encoding)
-	if err != nil {
-		return err
-	}
-	c.mutex.Lock()
-	c.segments = append(c.segments, cachedSegment{encoding: stored, ledger: c.storedLedger})
-	c.mutex.Unlock()
-
-	missingCount := c.segmentCount - c.countSegments()
-	if missingCount == 0 {
-		c.ledger = nil
-		return nil
-	}
-	applyTransfers(c.ledger, witness)
-	c.storedLedger = extent{}
-	c.replaySize += len(encoding)
-	if c.replaySize < len(c.ledger) && missingCount > 1 {
-		return nil
-	}
-	return c.storeLedger()
-}
-
-// storeLedger leaves the cache usable if it fails, unless the cache is empty.
-func (c *epochCache) storeLedger() error {
-	stored, err := c.appendData(c.ledger)
-	if err != nil {
-		return err
-	}
-	c.storedLedger = stored
-	c.replaySize = 0
 	return nil
 }
 
-func (c *epochCache) appendData(data []byte) (extent, error) {
-	stored := extent{offset: c.fileSize, size: len(data)}
-	if _, err := c.file.WriteAt(data, stored.offset); err != nil {
-		return extent{}, fmt.Errorf("write to cache_dir: %w", err)
+func sumSizes(extents []extent) (size int) {
+	for _, stored := range extents {
+		size += stored.size
 	}
-	c.fileSize += int64(len(data))
-	return stored, nil
+	return size
 }
 
-// buildWitness returns a witness without SegmentHashes.
-func (c *epochCache) buildWitness(ctx context.Context, index int, addWork func(int)) (*chain.Witness, error) {
-	segments := c.listSegments()
-	if index >= len(segments) {
-		return nil, errNotCached
+func (c *cache) getSegment(segment placement.Segment) cachedSegment {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if epoch := c.epochs[segment.Epoch]; epoch != nil {
+		return epoch.segments[segment.Index]
 	}
-	witness, err := c.readSegment(segments[index], chain.MakeBuffer(segments[index].encoding.size))
+	return cachedSegment{}
+}
+
+func (c *cache) getInventory() placement.Inventory {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	inventory := make(placement.Inventory, len(c.epochs))
+	for number, epoch := range c.epochs {
+		inventory[number] = epoch.inventory
+	}
+	return inventory
+}
+
+func (c *cache) getSize() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.size
+}
+
+// addChunk stores the chunk of a segment's block, unless it is not the next one.
+func (c *cache) addChunk(segment placement.Segment, parent chain.Block, blockIndex int, chunk []byte) error {
+	return c.addData(segment, chunk, func(cached *cachedSegment, stored extent) {
+		if len(cached.chunks) == blockIndex {
+			cached.parent, cached.chunks = parent, append(cached.chunks, stored)
+		}
+	})
+}
+
+func (c *cache) addLedger(segment placement.Segment, ledger chain.Ledger) error {
+	return c.addData(segment, ledger, func(cached *cachedSegment, stored extent) { cached.ledger = stored })
+}
+
+// addData writes data, and then calls record with the mutex held. Every error is an errFull.
+func (c *cache) addData(segment placement.Segment, data []byte, record func(*cachedSegment, extent)) error {
+	epoch, stored, err := c.reserveExtent(segment.Epoch, len(data))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	addWork(segments[index].encoding.size)
-	witness.Ledger, err = c.buildLedger(ctx, index, addWork)
-	return witness, err
+	_, err = stored.file.WriteAt(data, stored.offset)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil {
+		if epoch.size == stored.offset+int64(stored.size) && c.epochs[segment.Epoch] == epoch {
+			epoch.size, c.size = stored.offset, c.size-int64(stored.size)
+		}
+		return fmt.Errorf("%w: %w", errFull, err)
+	}
+	cached := epoch.segments[segment.Index]
+	record(&cached, stored)
+	epoch.segments[segment.Index] = cached
+	epoch.updateInventory(c.layout)
+	return nil
 }
 
-// buildLedger returns the ledger before a cached segment, or before the first one that is not cached.
-func (c *epochCache) buildLedger(ctx context.Context, index int, addWork func(int)) (chain.Ledger, error) {
-	segments := c.listSegments()
-	if index > len(segments) {
-		return nil, errNotCached
-	}
-	first, stored := index, c.firstLedger
-	for ; first > 0; first-- {
-		if first < len(segments) && segments[first].ledger.size > 0 {
-			stored = segments[first].ledger
-			break
-		}
-	}
-	ledger := chain.Ledger(chain.MakeBuffer(stored.size))
-	if _, err := c.file.ReadAt(ledger, stored.offset); err != nil {
-		return nil, fmt.Errorf("read from cache_dir: %w", err)
-	}
-	var buffer []byte
-	for _, segment := range segments[first:index] {
-		if len(buffer) < segment.encoding.size {
-			buffer = chain.MakeBuffer(segment.encoding.size)
-		}
-		witness, err := c.readSegment(segment, buffer[:segment.encoding.size])
-		if err = errors.Join(ctx.Err(), err); err != nil {
-			return nil, err
-		}
-		applyTransfers(ledger, witness)
-		addWork(segment.encoding.size)
-	}
-	return ledger, nil
+// checkSpace returns errFull unless size more bytes of an epoch fit once all later epochs are dropped.
+func (c *cache) checkSpace(number protocol.Uint64, size int) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.checkSpaceLocked(number, size)
 }
 
-// readSegment returns a witness that shares memory with buffer, which has the size of the segment's encoding.
-func (c *epochCache) readSegment(segment cachedSegment, buffer []byte) (*chain.Witness, error) {
-	if _, err := c.file.ReadAt(buffer, segment.encoding.offset); err != nil {
-		return nil, fmt.Errorf("read from cache_dir: %w", err)
+func (c *cache) checkSpaceLocked(number protocol.Uint64, size int) error {
+	requiredSize, earlierCount := int64(size), 0
+	for other, epoch := range c.epochs {
+		if other <= number {
+			requiredSize += epoch.size
+		}
+		if other < number {
+			earlierCount++
+		}
 	}
-	return chain.DecodeWitness(buffer)
+	if requiredSize > c.maxSize || earlierCount >= placement.MaxEpochCount {
+		return fmt.Errorf("%w for %d bytes of epoch %d: its limits are %d bytes and %d epochs",
+			errFull, size, number, c.maxSize, placement.MaxEpochCount)
+	}
+	return nil
 }
 
-func applyTransfers(ledger chain.Ledger, witness *chain.Witness) {
-	for _, body := range witness.Bodies {
-		ledger.Apply(body.Transfers)
+// reserveExtent drops the latest epochs as far as the data needs their space.
+func (c *cache) reserveExtent(number protocol.Uint64, size int) (*cachedEpoch, extent, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.checkSpaceLocked(number, size); err != nil {
+		return nil, extent{}, err
+	}
+	epoch := c.epochs[number]
+	for c.size+int64(size) > c.maxSize || (epoch == nil && len(c.epochs) >= placement.MaxEpochCount) {
+		c.dropEpochLocked(slices.Max(slices.Collect(maps.Keys(c.epochs))))
+	}
+	if epoch == nil {
+		file, err := os.CreateTemp(c.directory, "epoch-")
+		if err == nil {
+			if err = os.Remove(file.Name()); err != nil {
+				_ = file.Close()
+			}
+		}
+		if err != nil {
+			return nil, extent{}, fmt.Errorf("%w: %w", errFull, err)
+		}
+		epoch = &cachedEpoch{file: file, segments: map[int]cachedSegment{}}
+		c.epochs[number] = epoch
+	}
+	stored := extent{file: epoch.file, offset: epoch.size, size: size}
+	epoch.size += int64(size)
+	c.size += int64(size)
+	return epoch, stored, nil
+}
+
+func (e *cachedEpoch) updateInventory(layout placement.Layout) {
+	var inventory placement.EpochInventory
+	for index := range layout.SegmentCount {
+		cached := e.segments[index]
+		if cached.ledger.size > 0 {
+			inventory.Ledgers = append(inventory.Ledgers, index)
+		}
+		start, last := index*layout.BlocksPerSegment, len(inventory.Blocks)-1
+		switch {
+		case len(cached.chunks) == 0:
+		case last >= 0 && inventory.Blocks[last].End == start:
+			inventory.Blocks[last].End += len(cached.chunks)
+		default:
+			inventory.Blocks = append(inventory.Blocks, placement.Range{Start: start, End: start + len(cached.chunks)})
+		}
+	}
+	e.inventory = inventory
+}
+
+// dropEpochs deletes the selected epochs. A task that is reading one gets an error, and downloads its witness.
+func (c *cache) dropEpochs(isSelected func(protocol.Uint64) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for number := range c.epochs {
+		if isSelected(number) {
+			c.dropEpochLocked(number)
+		}
+	}
+}
+
+// dropEpochLocked closes the file without the mutex, because that waits until the kernel has freed its pages.
+func (c *cache) dropEpochLocked(number protocol.Uint64) {
+	epoch := c.epochs[number]
+	c.size -= epoch.size
+	delete(c.epochs, number)
+	go epoch.file.Close()
+}
+
+// getSegmentHashes returns the unverified result of setSegmentHashes, or nil.
+func (c *cache) getSegmentHashes(number protocol.Uint64) []protocol.Hash {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if epoch := c.epochs[number]; epoch != nil {
+		return epoch.segmentHashes
+	}
+	return nil
+}
+
+// setSegmentHashes has no effect if nothing of the epoch is cached.
+func (c *cache) setSegmentHashes(number protocol.Uint64, hashes []protocol.Hash) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if epoch := c.epochs[number]; epoch != nil {
+		epoch.segmentHashes = hashes
 	}
 }

@@ -13,19 +13,20 @@ const (
 	maxValuesPerBlock = 1 << 14
 	// witnessListDepth counts the nested lists of variable length: the witness, its bodies, a body, its transactions.
 	witnessListDepth = 4
+	chunkListDepth   = 2
 )
 
 func (s *Source) decodeWitness(data []byte) (*chain.Witness, error) {
-	if err := s.checkValueCount(data); err != nil {
+	limit := s.layout.BlocksPerSegment*maxValuesPerBlock + s.layout.SegmentCount
+	if err := checkValueCount(data, witnessListDepth, limit); err != nil {
 		return nil, err
 	}
 	return chain.DecodeWitness(data)
 }
 
 // checkValueCount precedes the decoding of a node's data, in which an RLP value of one byte takes tens of bytes.
-func (s *Source) checkValueCount(data []byte) error {
-	limit := int(s.options.Domain.BlocksPerSegment)*maxValuesPerBlock + s.options.Domain.SegmentCount()
-	if content, _, err := rlp.SplitList(data); err == nil && countValues(content, witnessListDepth, limit) > limit {
+func checkValueCount(data []byte, depth, limit int) error {
+	if content, _, err := rlp.SplitList(data); err == nil && countValues(content, depth, limit) > limit {
 		return fmt.Errorf("malformed witness: it has more than %d RLP values", limit)
 	}
 	return nil

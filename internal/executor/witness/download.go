@@ -24,8 +24,8 @@ const (
 )
 
 var (
-	errNotFound = errors.New("the rollup node answered with HTTP status 404")
-	errStalled  = errors.New("the rollup node has stopped sending")
+	errNotFound = errors.New("the server answered with HTTP status 404")
+	errStalled  = errors.New("the server is too slow")
 )
 
 // downloader reads immutable objects from any of several rollup nodes. It is safe for concurrent use.
@@ -145,7 +145,7 @@ func (d *downloader) openResponse(ctx context.Context, baseURL, path string, off
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
 	cause := errNotFound
 	if response.StatusCode != http.StatusNotFound {
-		cause = fmt.Errorf("the rollup node answered with HTTP status %d", response.StatusCode)
+		cause = fmt.Errorf("the server answered with HTTP status %d", response.StatusCode)
 	}
 	return nil, fmt.Errorf("%w: %q", cause, bytes.TrimSpace(message))
 }

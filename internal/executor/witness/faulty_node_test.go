@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,9 +16,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/fleet/coordinator"
 	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
@@ -50,7 +53,7 @@ func (nodes fakeNodes) RoundTrip(request *http.Request) (*http.Response, error) 
 func simulateSource(t *testing.T, nodes fakeNodes, run func(context.Context, *testing.T, *Source)) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		options := Options{
-			Domain: new(protocol.Domain), CacheDirectory: t.TempDir(), CacheEpochs: 3,
+			Domain: new(protocol.Domain), CacheDirectory: t.TempDir(), CacheEpochs: 3, SlotCount: 1, CacheSize: 1 << 20,
 			Logger: slog.New(slog.DiscardHandler),
 		}
 		options.Domain.BlocksPerEpoch, options.Domain.BlocksPerSegment = 4, 1
@@ -61,7 +64,10 @@ func simulateSource(t *testing.T, nodes fakeNodes, run func(context.Context, *te
 		source.downloader.client.Transport = nodes
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
+		placer := coordinator.New(options.Domain, len(nodes))
 		go source.Run(ctx)
+		go source.Follow(ctx, placer.OpenLink(ctx, ""), true)
+		go placer.Run(ctx, source.GetWindow)
 		time.Sleep(2 * pollInterval)
 		run(ctx, t, source)
 	})
@@ -84,11 +90,24 @@ func throttleBody(request *http.Request, body io.Reader) io.Reader {
 var segmentHashes = make([]protocol.Hash, 4)
 
 func openCorrectBody(request *http.Request) io.Reader {
-	witness := chain.Witness{Bodies: []chain.Body{{Transfers: chain.Transfers{}.Append(0, 0, 0)}}}
+	return openBodyOfChain(request, chain.NewLedger(1))
+}
+
+// openBodyOfChain serves a chain whose blocks leave ledger unchanged.
+func openBodyOfChain(request *http.Request, ledger chain.Ledger) io.Reader {
+	witness := chain.Witness{Bodies: []chain.Body{{Transfers: chain.Transfers{}.Append(9, 0, 0)}}} // No such sender.
 	prefix, _ := witness.EncodePrefix()
+	witness.Bodies[0].Start = new(chain.BlockStart)
+	chunk, _ := witness.Bodies[0].EncodeChunk()
+	state, _ := chain.NewGenesisState(nil, len(ledger)/chain.AccountSize, nil, protocol.Amount{})
+	manifest := chain.Manifest{Parent: *state.GetHead(), LedgerSize: uint64(len(ledger))}
+	if strings.HasSuffix(request.URL.Path, "/1") {
+		manifest.Chunks = []chain.ChunkInfo{chain.DescribeChunk(chunk)}
+	}
+	encodedManifest, _ := rlp.EncodeToBytes(&manifest)
 	return bytes.NewReader(map[string][]byte{
-		"ledgers": chain.NewLedger(1), "segments": prefix, "segment-hashes": protocol.HashesToBytes(segmentHashes),
-		"witnesses": append(bytes.Clone(prefix), chain.NewLedger(1)...),
+		"ledgers": ledger, "chunks": chunk, "manifests": encodedManifest,
+		"segment-hashes": protocol.HashesToBytes(segmentHashes), "witnesses": append(prefix, ledger...),
 	}[strings.Split(request.URL.Path, "/")[2]])
 }
 
@@ -125,18 +144,55 @@ func requireWitnessWithin(ctx context.Context, t *testing.T, source *Source, lim
 
 var threeSegments = chain.Availability{HeadBlock: 3, WitnessSize: 86 << 20}
 
-func TestPrefetchRejectsALedgerWithAPartialAccount(t *testing.T) {
+func TestWrongLedgerIsReplacedFromAnotherNode(t *testing.T) {
 	openShortLedger := func(request *http.Request) io.Reader {
-		if request.URL.Path == chain.FormatLedgerPath(1) {
-			return strings.NewReader("1")
+		if strings.HasPrefix(request.URL.Path, "/v2/ledgers/") {
+			return strings.NewReader(strings.Repeat("1", chain.AccountSize))
 		}
 		return openCorrectBody(request)
 	}
-	nodes := fakeNodes{{threeSegments, openShortLedger}, {threeSegments, openCorrectBody}}
+	nodes := fakeNodes{
+		{threeSegments, openShortLedger}, {threeSegments, openShortLedger}, {threeSegments, openCorrectBody},
+	}
 	simulateSource(t, nodes, func(ctx context.Context, t *testing.T, source *Source) {
-		time.Sleep(2 * retryInterval)
+		time.Sleep(time.Second)
 		require.Equal(t, 3, source.CountCachedSegments())
 		requireWitnessWithin(ctx, t, source, 0)
+	})
+}
+
+func TestOneNodeWithAMatchingManifestDoesNotSpoilTheCache(t *testing.T) {
+	openOtherChain := func(request *http.Request) io.Reader { return openBodyOfChain(request, chain.NewLedger(2)) }
+	for wrongIndex := range 3 {
+		nodes := slices.Repeat(fakeNodes{{threeSegments, openCorrectBody}}, 3)
+		nodes[wrongIndex].openBody = openOtherChain
+		simulateSource(t, nodes, func(ctx context.Context, t *testing.T, source *Source) {
+			time.Sleep(time.Second)
+			for index := range 3 {
+				witness, err := source.cache.buildWitness(ctx, getSegment(1, index), 1, func(int) {})
+				require.NoError(t, err)
+				require.Equal(t, chain.NewLedger(1), witness.Ledger)
+			}
+		})
+	}
+}
+
+func TestCacheThatATaskRejectsIsObtainedAgain(t *testing.T) {
+	var isRepaired atomic.Bool
+	openBody := func(request *http.Request) io.Reader {
+		if isRepaired.Load() {
+			return openCorrectBody(request)
+		}
+		return openBodyOfChain(request, chain.NewLedger(2))
+	}
+	simulateSource(t, fakeNodes{{threeSegments, openBody}}, func(ctx context.Context, t *testing.T, source *Source) {
+		time.Sleep(time.Second)
+		isRepaired.Store(true)
+		requireWitnessWithin(ctx, t, source, 0)
+		time.Sleep(time.Second)
+		witness, err := source.cache.buildWitness(ctx, getSegment(1, 2), 1, func(int) {})
+		require.NoError(t, err)
+		require.Equal(t, chain.NewLedger(1), witness.Ledger)
 	})
 }
 
@@ -153,7 +209,7 @@ func TestOneNodeDoesNotSelectWhatIsPrefetched(t *testing.T) {
 
 func TestEndlessSegmentBlocksNeitherAJobNorThePrefetch(t *testing.T) {
 	openEndlessSegment := func(request *http.Request) io.Reader {
-		if request.URL.Path == chain.FormatSegmentPath(1, 0) {
+		if strings.HasPrefix(request.URL.Path, "/v2/chunks/") {
 			return openEndlessBody(request)
 		}
 		return openCorrectBody(request)

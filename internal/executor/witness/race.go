@@ -202,8 +202,7 @@ func (r *race) joinErrors(cause error) error {
 
 // estimateTransferTime counts at most the size of a witness, so a node gains nothing by inventing more data.
 func (s *Source) estimateTransferTime(size int64) time.Duration {
-	witnessSize := s.getMedian(func(a chain.Availability) protocol.Uint64 { return a.WitnessSize })
-	countedSize := min(protocol.Uint64(size), witnessSize, chain.MaxWitnessSize)
+	countedSize := min(protocol.Uint64(size), s.getMedian(getWitnessSize), chain.MaxWitnessSize)
 	return min(time.Duration(countedSize)*time.Second/expectedBytesPerSecond, maxTransferTime)
 }
 

@@ -88,7 +88,7 @@ func (s *Source) ListWitnesses(ctx context.Context, request Request) iter.Seq2[*
 	return func(yield func(*chain.Witness, error) bool) {
 		key := sharedKey{request.Epoch, request.Segment, request.InputsRoot, request.IsBackground}
 		entry := s.shared.acquireEntry(key)
-		defer s.shared.releaseEntry(entry, s.options.MaxIdleWitnesses)
+		defer s.shared.releaseEntry(entry, s.options.SlotCount)
 		select {
 		case entry.lock <- struct{}{}:
 		case <-ctx.Done():

@@ -21,7 +21,6 @@ func TestTasksOfOneSegmentShareOneDownloadUntilItIsIdle(t *testing.T) {
 		return openCorrectBody(request)
 	}}
 	simulateSource(t, fakeNodes{node}, func(ctx context.Context, t *testing.T, source *Source) {
-		source.options.MaxIdleWitnesses = 1
 		request := Request{Epoch: 1, IsBeforeSeal: true, AddWork: func(int) {}}
 		runTasks := func() int64 {
 			var tasks sync.WaitGroup

@@ -1,20 +1,30 @@
-// Package witness supplies an executor with the data of segments, from a local cache or from rollup nodes.
-// Nothing that it returns is trusted: the executor verifies each witness against the job's seal and pre-root.
+// Package witness supplies the tasks of an executor or a worker with the data of segments.
+//
+// A Source fills its cache as package placement orders, from peers and rollup nodes, and checks each chunk against the
+// nodes' manifest. A task whose segment is small, or is not cached in time, downloads its whole witness from a node.
+// Nothing that a Source returns is trusted: the task verifies each witness against the job's seal and pre-root.
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
+	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"arbiter/internal/fleet"
+	"arbiter/internal/fleet/placement"
+	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/wire/httpconn"
@@ -29,13 +39,20 @@ type Options struct {
 	Domain *protocol.Domain
 	// URLs are those of the rollup nodes, the preferred one first.
 	URLs []string
-	// CacheDirectory holds the cache's unlinked files.
+	// IsWorker is set in a process without a placer. It polls the nodes rarely, and treats none of them as local.
+	IsWorker bool
+	// SlotCount weights the source's share of the stripes. That many witnesses stay in memory briefly after their use.
+	SlotCount int
+	// CacheDirectory holds the cache's unlinked files, which have at most CacheSize bytes.
 	CacheDirectory string
-	// CacheEpochs is the number of unresolved epochs to prefetch, the oldest first.
+	CacheSize      int64
+	// CacheEpochs is the number of unresolved epochs whose stripes the source may hold. 0 disables the cache.
 	CacheEpochs int
-	// MaxIdleWitnesses limits those that stay in memory briefly after their last use.
-	MaxIdleWitnesses int
-	// Arbiter is optional. Without it the cache is verified only by the jobs that use it.
+	// Identity authenticates the source to its peers.
+	Identity *pki.Identity
+	// PeerListener is optional. Run serves the cache there, and closes it.
+	PeerListener net.Listener
+	// Arbiter is optional. Without it, the rollup nodes say which epochs are resolved.
 	Arbiter Arbiter
 	Logger  *slog.Logger
 }
@@ -58,123 +75,132 @@ type Request struct {
 // Source is safe for concurrent use.
 type Source struct {
 	options    Options
+	layout     placement.Layout
+	startTime  time.Time
 	downloader *downloader
-	// epochs maps an epoch number to its *epochCache. Only the goroutine of prefetchEpochs adds entries.
-	epochs sync.Map
-	nodes  []*node
+	peerClient *http.Client
+	peerPort   int
+	// sortedNodes is nodes in an order that all members share.
+	nodes, sortedNodes []*node
+	cache              *cache
+	shared             sharedWitnesses
 	// urgentCount is the number of running downloads for foreground requests. No other starts while it is positive.
 	urgentCount    atomic.Int64
 	backgroundSlot *semaphore.Weighted
-	// pauseCount is the number of callers of PauseVerification that have not resumed it.
-	pauseCount atomic.Int64
-	shared     sharedWitnesses
-	// prefetchedSize counts the bytes of segments that the prefetch has received.
-	prefetchedSize atomic.Int64
-	// wrongCacheCount counts the caches that failed their verification. The goroutine of prefetchEpochs owns it.
-	wrongCacheCount int64
+	// receivedSizes is indexed by placement.Source.
+	receivedSizes [placement.SourceStore + 1]atomic.Int64
+	sentSize      atomic.Int64
+	// slowCount is the number of doublings of a transfer's timeouts.
+	slowCount atomic.Int64
 	// lastHedge is the last transfer that reserveHedge has admitted.
 	lastHedge atomic.Pointer[transfer]
 	// lastSealed is the last result of GetSealedHashes.
 	lastSealed atomic.Pointer[sealedHashes]
-	// settlement is the last result of readSettlement.
-	settlement atomic.Pointer[[]protocol.Epoch]
+	// resolvedEpoch is the arbiter's last answer, or nil.
+	resolvedEpoch atomic.Pointer[protocol.Uint64]
+	holdings      atomic.Pointer[fleet.Holdings]
+	// ordered has a value if the member may have a new transfer.
+	ordered chan struct{}
+
+	mutex  sync.Mutex
+	member member
 }
 
-// NewSource returns a source that prefetches nothing until Run is called.
+// NewSource returns a source that caches nothing until Run and Follow are called.
 func NewSource(options Options) *Source {
 	transport := httpconn.NewTransport()
 	transport.Proxy = nil
 	transport.MaxIdleConnsPerHost = 64
 	transport.DisableCompression = true
 	client := &http.Client{Transport: transport}
+	layout := placement.NewLayout(&options.Domain.Genesis)
 	s := &Source{
-		options: options, downloader: &downloader{client: client, urls: options.URLs},
+		options: options, layout: layout, startTime: time.Now(), ordered: make(chan struct{}, 1),
+		downloader: &downloader{client: client, urls: options.URLs}, peerClient: newPeerClient(options.Identity),
 		backgroundSlot: semaphore.NewWeighted(1),
+		cache: &cache{
+			layout: layout, directory: options.CacheDirectory, maxSize: options.CacheSize,
+			epochs: map[protocol.Uint64]*cachedEpoch{},
+		},
 	}
-	s.settlement.Store(new([]protocol.Epoch))
+	if options.PeerListener != nil {
+		s.peerPort = options.PeerListener.Addr().(*net.TCPAddr).Port
+	}
 	for _, url := range options.URLs {
 		added := &node{downloader: &downloader{client: client, urls: []string{url}}}
 		added.lastPoll.Store(&pollResult{err: service.ErrStarting})
 		s.nodes = append(s.nodes, added)
 	}
+	s.sortedNodes = slices.SortedFunc(slices.Values(s.nodes), func(a, b *node) int {
+		return strings.Compare(a.downloader.urls[0], b.downloader.urls[0])
+	})
+	s.updateMember(func(*member) {})
 	return s
 }
 
-// Run checks the rollup nodes and fills the cache until ctx ends.
+// Run checks the rollup nodes, serves the peers and runs the placers' transfers until ctx ends. The transfers run on
+// the calling goroutine, so they have the priority of its thread.
 func (s *Source) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, n := range s.nodes {
-		group.Go(func() { n.pollAvailability(ctx, s.options.Domain.GenesisHash) })
+		group.Go(func() { s.pollAvailability(ctx, n) })
 	}
-	if s.options.Arbiter != nil && s.options.CacheEpochs > 0 {
-		group.Go(func() { s.pollSettlement(ctx) })
+	if s.options.Arbiter != nil {
+		group.Go(func() { s.pollResolvedEpoch(ctx) })
 	}
-	s.prefetchEpochs(ctx)
+	if s.options.PeerListener != nil {
+		group.Go(func() {
+			if err := s.servePeers(ctx); err != nil {
+				s.options.Logger.Warn("peers cannot read the cache", "error", err)
+			}
+		})
+	}
+	s.obeyOrders(ctx)
 	group.Wait()
+	s.cache.dropEpochs(func(protocol.Uint64) bool { return true })
 	s.downloader.client.CloseIdleConnections()
-}
-
-// CountCachedSegments returns the number of segments whose witnesses need no download.
-func (s *Source) CountCachedSegments() int {
-	count := 0
-	for _, cache := range s.epochs.Range {
-		count += cache.(*epochCache).countSegments()
-	}
-	return count
+	s.peerClient.CloseIdleConnections()
 }
 
 // listOrigins is ListWitnesses without the sharing.
 func (s *Source) listOrigins(ctx context.Context, request Request) iter.Seq2[*chain.Witness, error] {
 	return func(yield func(*chain.Witness, error) bool) {
-		target := object{chain.FormatWitnessPath(request.Epoch, request.Segment), chain.MaxWitnessSize}
-		var cached *chain.Witness
-		var err error
-		if blockCount, isPrefix := s.selectPrefix(request); isPrefix {
-			target.path = chain.FormatPrefixPath(target.path, blockCount)
-			cached, err = s.extendCache(ctx, request, blockCount)
-		} else {
-			s.waitForPrefetch(ctx, request)
-			cached, err = s.readCache(ctx, request)
-		}
+		cached, err := s.readCache(ctx, request, cmp.Or(request.BlockCount, s.layout.BlocksPerSegment))
 		if !errors.Is(err, errNotCached) && !yield(cached, err) {
 			return
 		}
-		downloads := s.newRace(target, request.IsBackground, request.AddWork)
+		isCacheRejected := err == nil
+		downloads := s.newRace(s.describeWitness(request), request.IsBackground, func(size int) {
+			s.receivedSizes[placement.SourceRollup].Add(int64(size))
+			request.AddWork(size)
+		})
 		for {
 			data, err := s.downloadWitness(ctx, downloads)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			if !yield(s.decodeWitness(data)) {
+			if witness, err := s.decodeWitness(data); !yield(witness, err) {
+				if isCacheRejected && err == nil && ctx.Err() == nil {
+					s.dropWrongEpoch(request.Epoch)
+				}
 				return
 			}
 		}
 	}
 }
 
-func (s *Source) readCache(ctx context.Context, request Request) (*chain.Witness, error) {
-	stored, isCached := s.epochs.Load(request.Epoch)
-	if !isCached {
-		return nil, errNotCached
+// describeWitness includes all existing blocks of an incomplete segment, so that its tasks can share the witness.
+func (s *Source) describeWitness(request Request) object {
+	domain := s.options.Domain
+	parent := domain.SegmentEndBlock(request.Epoch, request.Segment) - domain.BlocksPerSegment
+	existingCount := min(domain.BlocksPerSegment, max(parent, s.getMedian(getHeadBlock))-parent)
+	path := chain.FormatWitnessPath(request.Epoch, request.Segment)
+	if blockCount := max(request.BlockCount, int(existingCount)); request.BlockCount > 0 &&
+		blockCount < s.layout.BlocksPerSegment {
+		path = chain.FormatPrefixPath(path, blockCount)
 	}
-	cache := stored.(*epochCache)
-	witness, err := cache.buildWitness(ctx, int(request.Segment), request.AddWork)
-	if err != nil || request.IsBeforeSeal {
-		return witness, err
-	}
-	if cache.segmentHashes.Load() == nil {
-		// The request holds a slot, and a downloaded witness has the hashes too.
-		ctx, cancel := context.WithTimeout(ctx, overdueDelay)
-		defer cancel()
-		hashes, err := s.GetSealedHashes(ctx, protocol.Seal{Epoch: request.Epoch, InputsRoot: request.InputsRoot})
-		if err != nil {
-			return nil, err
-		}
-		cache.segmentHashes.Store(&hashes)
-	}
-	witness.SegmentHashes = *cache.segmentHashes.Load()
-	return witness, nil
+	return object{path, chain.MaxWitnessSize}
 }
 
 func (s *Source) describeSegmentHashes(epoch protocol.Uint64) object {
@@ -213,6 +239,10 @@ func (s *Source) GetSealedHashes(ctx context.Context, seal protocol.Seal) ([]pro
 	if last := s.lastSealed.Load(); last != nil && last.seal == seal {
 		return last.hashes, nil
 	}
+	cached := s.cache.getSegmentHashes(seal.Epoch)
+	if cached != nil && chain.ComputeInputsRoot(cached) == seal.InputsRoot {
+		return cached, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, sealedHashesTimeout)
 	defer cancel()
 	var found atomic.Pointer[sealedHashes]
@@ -237,6 +267,7 @@ func (s *Source) GetSealedHashes(ctx context.Context, seal protocol.Seal) ([]pro
 		err := <-results
 		if err == nil {
 			s.lastSealed.Store(found.Load())
+			s.cache.setSegmentHashes(seal.Epoch, found.Load().hashes)
 			return found.Load().hashes, nil
 		}
 		errs = append(errs, err)

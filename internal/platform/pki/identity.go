@@ -94,13 +94,22 @@ func (i *Identity) NewServerConfig(clientRoles ...Role) *tls.Config {
 // NewClientConfig returns a configuration that accepts only a server with the role and the name.
 // An empty serverName accepts every holder of the role.
 func (i *Identity) NewClientConfig(serverRole Role, serverName string) *tls.Config {
+	return i.newClientConfig(serverName, serverRole)
+}
+
+// NewClientConfigForRoles returns a configuration that accepts every server with one of the roles.
+func (i *Identity) NewClientConfigForRoles(serverRoles ...Role) *tls.Config {
+	return i.newClientConfig("", serverRoles...)
+}
+
+func (i *Identity) newClientConfig(serverName string, serverRoles ...Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		Certificates:       []tls.Certificate{i.pair},
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection verifies the chain, the role and the name.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			server := state.PeerCertificates[0]
-			err := i.verifyCertificate(server, serverName, serverRole)
+			err := i.verifyCertificate(server, serverName, serverRoles...)
 			return cmp.Or(err, CheckNotRevoked(server, i.RevokedSerials))
 		},
 	}
@@ -122,11 +131,11 @@ func IsNonVoting(certificate *x509.Certificate) bool {
 	return slices.Contains(certificate.Subject.Organization, nonVotingMark)
 }
 
-func (i *Identity) verifyCertificate(certificate *x509.Certificate, name string, role Role) error {
+func (i *Identity) verifyCertificate(certificate *x509.Certificate, name string, roles ...Role) error {
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: i.roots, DNSName: name}); err != nil {
 		return err
 	}
-	return checkRole(certificate, role)
+	return checkRole(certificate, roles...)
 }
 
 func checkRole(certificate *x509.Certificate, roles ...Role) error {

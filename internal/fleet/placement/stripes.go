@@ -1,0 +1,190 @@
+package placement
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"arbiter/protocol"
+)
+
+const (
+	// Each stripe of the next epoch to resolve has firstHolderCount holders, and each other laterHolderCount. With
+	// four, 16 members hold two stripes each, so that work can move between any two of them.
+	firstHolderCount = 4
+	laterHolderCount = 2
+)
+
+type stripeID struct {
+	epoch protocol.Uint64
+	index int
+}
+
+// candidate is a member in the plan of one epoch.
+type candidate struct {
+	*member
+	// mask has a bit for each of its stripes in the epoch.
+	mask uint
+	// load counts its stripes in all epochs.
+	load *int
+}
+
+// stripeSupply describes the reliable holders of a stripe.
+type stripeSupply struct {
+	holderCount int
+	// slotsPerSegment is the holders' share of slots for each of its segments.
+	slotsPerSegment float64
+}
+
+// epochPlan assigns the stripes of one epoch.
+type epochPlan struct {
+	layout Layout
+	epoch  protocol.Uint64
+	// candidates are the reliable members that have space.
+	candidates []*candidate
+	supplies   []stripeSupply
+	// participantCount and participantSlots count the candidates that have a stripe.
+	participantCount, participantSlots int
+}
+
+// assignStripes computes every member's stripes. A member keeps those that it has started, so a join moves data only
+// to the new member, and a loss only the lost stripes.
+func (p *Placer) assignStripes(now time.Time) {
+	epochCount := min(p.window.countEpochs(p.layout), MaxEpochCount)
+	hasReliable := slices.ContainsFunc(p.sorted, func(m *member) bool { return !m.HasLocalNode && m.isReliable(now) })
+	loads := make([]int, len(p.sorted))
+	for index, m := range p.sorted {
+		m.expirePenalties(now)
+		m.stripes, m.isPlanned, m.isStale = m.stripes[:0], true, true
+		for epoch := range m.Inventory {
+			loads[index] += len(p.listStartedStripes(m, epoch))
+		}
+	}
+	for position := range epochCount {
+		plan := epochPlan{
+			layout: p.layout, epoch: p.window.FirstEpoch + protocol.Uint64(position),
+			supplies: make([]stripeSupply, p.layout.countStripes()),
+		}
+		for index, m := range p.sorted {
+			if position >= m.EpochCount || !m.hasSpace(plan.epoch, now) {
+				continue
+			}
+			started := p.listStartedStripes(m, plan.epoch)
+			if !m.HasLocalNode && (m.isReliable(now) || !hasReliable) {
+				plan.addCandidate(&candidate{member: m, load: &loads[index]}, started)
+				continue
+			}
+			// Nobody relies on this member's stripes. It gets one with which it can prove itself.
+			if len(started) == 0 && position == 0 {
+				started = []int{int(mixBits(uint64(m.id), plan.epoch) % uint64(len(plan.supplies)))}
+			}
+			for _, stripe := range started {
+				m.stripes = append(m.stripes, stripeID{plan.epoch, stripe})
+			}
+		}
+		plan.addHolders(position)
+	}
+}
+
+// listStartedStripes returns the stripes of whose first segment a member has or receives anything, the fullest first.
+// A member with a local node has started all, in order.
+func (p *Placer) listStartedStripes(m *member, epoch protocol.Uint64) (started []int) {
+	held, isHeld := m.Inventory[epoch]
+	if !isHeld && !m.HasLocalNode && (m.running == nil || m.running.Epoch != epoch) {
+		return nil
+	}
+	var blockCounts [maxStripeCount]int
+	for stripe := range p.layout.countStripes() {
+		segments := p.layout.getStripe(stripe)
+		start := segments.Start * p.layout.BlocksPerSegment
+		blockCounts[stripe] = min(held.findBlocks(start).End, segments.End*p.layout.BlocksPerSegment) - start
+		isReceiving := m.running != nil && m.running.Segment == Segment{epoch, segments.Start}
+		if m.HasLocalNode || isReceiving || blockCounts[stripe] > 0 || slices.Contains(held.Ledgers, segments.Start) {
+			started = append(started, stripe)
+		}
+	}
+	if !m.HasLocalNode {
+		slices.SortStableFunc(started, func(a, b int) int { return blockCounts[b] - blockCounts[a] })
+	}
+	return started
+}
+
+func (e *epochPlan) addCandidate(c *candidate, started []int) {
+	e.candidates = append(e.candidates, c)
+	for _, stripe := range started {
+		e.addHolder(c, stripe, len(started))
+	}
+}
+
+// addHolder adds a stripe to a candidate that divides its slots among stripeCount of them.
+func (e *epochPlan) addHolder(c *candidate, stripe, stripeCount int) {
+	if c.mask == 0 {
+		e.participantCount++
+		e.participantSlots += c.SlotCount
+	}
+	c.mask |= 1 << stripe
+	c.stripes = append(c.stripes, stripeID{e.epoch, stripe})
+	segments := e.layout.getStripe(stripe)
+	e.supplies[stripe].holderCount++
+	e.supplies[stripe].slotsPerSegment += float64(c.SlotCount) / float64(stripeCount*(segments.End-segments.Start))
+}
+
+// addHolders adds holders until each stripe has enough, and the epoch at position n of the window is spread over
+// 1/(n+1) of the slots. A large fleet thus holds a long backlog in few copies, and all of it works on the next epoch.
+func (e *epochPlan) addHolders(position int) {
+	holderCount := min(laterHolderCount, len(e.candidates))
+	if position == 0 {
+		holderCount = min(firstHolderCount, len(e.candidates))
+	}
+	slotCount := 0
+	for _, c := range e.candidates {
+		slotCount += c.SlotCount
+	}
+	for {
+		stripe := e.selectStripe(holderCount)
+		if e.supplies[stripe].holderCount >= holderCount && e.participantSlots*(position+1) >= slotCount &&
+			e.participantCount >= min(len(e.candidates), laterHolderCount*len(e.supplies)) {
+			return
+		}
+		c := e.selectCandidate(stripe)
+		*c.load++
+		e.addHolder(c, stripe, bits.OnesCount(c.mask)+1)
+	}
+}
+
+// selectStripe returns the stripe with the fewest holders below holderCount, or else that with the fewest slots.
+func (e *epochPlan) selectStripe(holderCount int) (selected int) {
+	for stripe, supply := range e.supplies {
+		best := e.supplies[selected]
+		if cmp.Or(min(supply.holderCount, holderCount)-min(best.holderCount, holderCount),
+			cmp.Compare(supply.slotsPerSegment, best.slotsPerSegment)) < 0 {
+			selected = stripe
+		}
+	}
+	return selected
+}
+
+// selectCandidate returns the candidate without the stripe that has the fewest stripes for each slot: in this epoch,
+// and then in all. Ties are broken differently for each stripe, so that the same members are not always paired.
+func (e *epochPlan) selectCandidate(stripe int) (selected *candidate) {
+	getTieBreaker := func(c *candidate) uint64 { return mixBits(uint64(c.id)*maxStripeCount+uint64(stripe), e.epoch) }
+	for _, c := range e.candidates {
+		if c.mask&(1<<stripe) != 0 {
+			continue
+		}
+		if selected == nil || cmp.Or(
+			bits.OnesCount(c.mask)*selected.SlotCount-bits.OnesCount(selected.mask)*c.SlotCount,
+			*c.load*selected.SlotCount-*selected.load*c.SlotCount,
+			cmp.Compare(getTieBreaker(c), getTieBreaker(selected))) < 0 {
+			selected = c
+		}
+	}
+	return selected
+}
+
+// mixBits is a fixed hash function, so that a plan depends only on its inputs.
+func mixBits(value uint64, epoch protocol.Uint64) uint64 {
+	high, low := bits.Mul64(value^0xa0761d6478bd642f, (uint64(epoch)+1)*0x9e3779b97f4a7c15)
+	return high ^ low
+}
