@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/bridge/withdrawal"
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/protocol"
 )
@@ -38,6 +39,14 @@ func TestOpStackBridgesEtherAndATokenThroughDisputedEpochs(t *testing.T) {
 		require.NoError(t, err)
 		h.waitForEvent(protocol.EventEliminated, h.Domain.EpochOfBlock(protocol.Uint64(block)))
 		status := runClientCommand[withdrawal.Status](h.harness, "withdrawal", "status", proof[1])
+		assert.Equal(t, withdrawal.StateFinalized, status.State)
+	}
+	sender, err := h.GetAdminKey(deployment.UserKey).Load()
+	require.NoError(t, err)
+	listed := h.listWithdrawals(sender.Address().Hex())
+	require.Len(t, listed.Items, len(proofs), "the standard bridge's withdrawals are found by their sender")
+	for index, status := range listed.Items {
+		assert.Equal(t, proofs[len(proofs)-1-index][1], status.TransactionHash.Hex())
 		assert.Equal(t, withdrawal.StateFinalized, status.State)
 	}
 	h.requireSettled(h.getSummary().ResolvedEpoch)

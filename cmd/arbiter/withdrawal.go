@@ -27,6 +27,7 @@ func newWithdrawalCommand() *cli.Command {
 				Name: "status", Usage: "show what a withdrawal is waiting for, and for how long", ArgsUsage: "HASH",
 				Flags: newWithdrawalFlags(newIndexFlag()), Action: withWithdrawalHash(showWithdrawal),
 			},
+			newWithdrawalListCommand(),
 			{
 				Name: "claim", Usage: "prove a withdrawal to the bridge, which pays its target", ArgsUsage: "HASH",
 				Flags: newWithdrawalFlags(&cli.BoolFlag{
@@ -226,12 +227,7 @@ func printWithdrawal(command *cli.Command, status withdrawal.Status) error {
 	return cliutil.Print(command, status, func(table *cliutil.Table) {
 		table.AddRow("withdrawal", status.Hash)
 		table.AddRow("transaction", status.TransactionHash)
-		if transfer := status.Transfer; transfer != nil && transfer.TokenAmount != nil {
-			table.AddRow("value",
-				fmt.Sprintf("%s base units of L1 token %s", transfer.TokenAmount.ToInt(), transfer.Token))
-		} else {
-			table.AddRow("value", status.Value)
-		}
+		table.AddRow("value", formatWithdrawalValue(status))
 		if status.Transfer != nil {
 			table.AddRow("recipient", status.Transfer.Recipient)
 		} else {
@@ -241,6 +237,13 @@ func printWithdrawal(command *cli.Command, status withdrawal.Status) error {
 		table.AddRow("state", fmt.Sprintf("%s: %s", status.State, status.Detail))
 		table.AddRow("time left", formatWithdrawalTimeLeft(status.Progress))
 	})
+}
+
+func formatWithdrawalValue(status withdrawal.Status) string {
+	if transfer := status.Transfer; transfer != nil && transfer.TokenAmount != nil {
+		return fmt.Sprintf("%s base units of L1 token %s", transfer.TokenAmount.ToInt(), transfer.Token)
+	}
+	return status.Value.String()
 }
 
 func formatWithdrawalTimeLeft(progress withdrawal.Progress) string {

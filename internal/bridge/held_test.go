@@ -46,8 +46,16 @@ func TestListedReleaseWaitsForTheHoldAndThePause(t *testing.T) {
 		require.NoError(t, err)
 		require.JSONEq(t, `{"reason": "recovering", "held": true, "epoch": "0x1"}`, string(data))
 		requireOutcome(t, f, claim, testHold, ReasonAlreadyReleased)
+		requirePayments := func(expected ...*protocol.Uint64) {
+			hashes := []protocol.Hash{{1}, claim.Withdrawal.Hash()}
+			numbers, err := (&rpcService{follower: f}).GetPayments(t.Context(), hashes)
+			require.NoError(t, err)
+			require.Equal(t, expected, numbers)
+		}
+		requirePayments(nil, nil)
 		advanceClock(2 * time.Second)
 		requireBalance(t, f.store, withdrawalWei)
+		requirePayments(nil, new(protocol.Uint64(1)))
 
 		arbiter.applyChange(func(a *fakeArbiter) {
 			a.control.Paused = true

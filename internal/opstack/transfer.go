@@ -29,8 +29,11 @@ type Transfer struct {
 
 // DecodeTransfer returns nil unless the messenger has sent the withdrawal.
 func (w Withdrawal) DecodeTransfer() *Transfer {
+	if w.Sender != messengerAddress {
+		return nil
+	}
 	relay := unpackCall(w.Data, "relayMessage", "uint256", "address", "address", "uint256", "uint256", "bytes")
-	if w.Sender != messengerAddress || relay == nil {
+	if relay == nil {
 		return nil
 	}
 	message := relay[5].([]byte)

@@ -2,9 +2,7 @@ package opstack
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync/atomic"
 
@@ -206,8 +204,7 @@ func (n *Node) readLogs(ctx context.Context, start, lastBlock protocol.Uint64) (
 		"fromBlock": start + 1, "toBlock": lastBlock,
 		"address": MessagePasser, "topics": []protocol.Hash{logTopic},
 	})
-	isTooLarge := isNodeError(err) || errors.Is(err, errTimeout) || errors.As(err, new(*http.MaxBytesError))
-	if isTooLarge && lastBlock > start+1 {
+	if isRangeRefused(err) && lastBlock > start+1 {
 		return n.readLogs(ctx, start, start+(lastBlock-start)/2)
 	} else if err != nil {
 		return logPage{}, err

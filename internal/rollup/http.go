@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -21,17 +22,17 @@ import (
 	"arbiter/protocol"
 )
 
-func newNamespaces(store *store, access *chainAccess) map[string]any {
+func newNamespaces(store *store, access *chainAccess, epochInterval time.Duration) map[string]any {
 	return map[string]any{
 		"eth":      &ethAPI{store: store, access: access},
 		"optimism": &optimismAPI{store: store},
-		"rollup":   &rollupAPI{store: store, access: access},
+		"rollup":   &rollupAPI{store: store, access: access, epochInterval: epochInterval},
 	}
 }
 
 func newGateway(settings *Config, access *chainAccess, limit *bandwidthLimit) (*gateway.Server, error) {
 	handler := rpc.NewServer()
-	for namespace, receiver := range newNamespaces(access.store, access) {
+	for namespace, receiver := range newNamespaces(access.store, access, time.Duration(settings.EpochInterval)) {
 		if err := handler.RegisterName(namespace, receiver); err != nil {
 			return nil, err
 		}
@@ -70,7 +71,7 @@ func computeNodeID(settings *Config) (string, error) {
 // ListMethods returns the parameter types of each JSON-RPC method, by name.
 func ListMethods() map[string][]reflect.Type {
 	methods := map[string][]reflect.Type{}
-	for namespace, receiver := range newNamespaces(nil, nil) {
+	for namespace, receiver := range newNamespaces(nil, nil, 0) {
 		for method := range reflect.TypeOf(receiver).Methods() {
 			name := namespace + "_" + strings.ToLower(method.Name[:1]) + method.Name[1:]
 			methods[name] = slices.DeleteFunc(slices.Collect(method.Type.Ins())[1:], func(parameter reflect.Type) bool {

@@ -25,6 +25,8 @@ func makePosition(block protocol.Uint64, index uint) (p position) {
 	return p
 }
 
+func (p position) getBlock() protocol.Uint64 { return protocol.Uint64(binary.BigEndian.Uint64(p[:])) }
+
 func (p position) makeInclusionKey() []byte { return append([]byte{prefixInclusion}, p[:]...) }
 
 func (p position) makeAddressKey(prefix byte, address protocol.Address) []byte {
@@ -134,6 +136,16 @@ func (s *store) getInclusion(at position) (*inclusion, error) {
 	})
 }
 
+// visitInclusions calls visit for the inclusion at each of positions, until it returns false.
+func (s *store) visitInclusions(positions []position, visit func(*inclusion) bool) error {
+	for _, at := range positions {
+		if included, err := s.getInclusion(at); err != nil || !visit(included) {
+			return err
+		}
+	}
+	return nil
+}
+
 // findPosition looks up a transaction hash or a withdrawal hash.
 func (s *store) findPosition(hash protocol.Hash) (at position, isFound bool, err error) {
 	err = s.readValue(makeHashKey(prefixTransaction, hash), func(value []byte) error {
@@ -146,7 +158,7 @@ func (s *store) findPosition(hash protocol.Hash) (at position, isFound bool, err
 	if errors.Is(err, errNotFound) {
 		return at, false, nil
 	}
-	return at, err == nil && binary.BigEndian.Uint64(at[:]) <= uint64(s.head.Load().Number), err
+	return at, err == nil && at.getBlock() <= s.head.Load().Number, err
 }
 
 // findInclusion looks up a transaction hash or a withdrawal hash. It returns nil if there is none.

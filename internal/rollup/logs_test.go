@@ -211,3 +211,35 @@ func TestEveryBlockExecutesFromItsOwnStart(t *testing.T) {
 	}
 	require.Equal(t, roots[span.Segment+1], last.ComputeOutputRoot())
 }
+
+func TestPagesOfAnAddressHaveEachOfItsWithdrawalsOnce(t *testing.T) {
+	t.Parallel()
+	node := newPacedNode(t)
+	node.Start(t)
+	sender := runWithdrawalLoad(t, 40, node)[0].Sender
+	var expected []opstack.IncludedWithdrawal
+	for _, recipient := range []protocol.Address{target, node.User.Address(), sender, target, node.User.Address()} {
+		included, err := node.Client.StartWithdrawal(t.Context(), node.User, recipient, protocol.NewAmount(1))
+		require.NoError(t, err)
+		expected = slices.Insert(expected, 0, *included)
+	}
+	listWithdrawals := func(address protocol.Address, limit int) (listed []opstack.IncludedWithdrawal) {
+		for cursor := new(protocol.Uint64); cursor != nil; {
+			query := opstack.AddressQuery{Address: address, Cursor: *cursor, Limit: limit}
+			page, err := node.Client.ListAddressWithdrawals(t.Context(), query)
+			require.NoError(t, err)
+			require.LessOrEqual(t, len(page.Items), limit)
+			listed, cursor = append(listed, page.Items...), page.Next
+		}
+		return listed
+	}
+	ofSender := listWithdrawals(sender, opstack.MaxAddressPageSize)
+	require.Equal(t, expected[2], ofSender[0])
+	require.Greater(t, len(ofSender), 1)
+	for _, limit := range []int{1, 2, 5} {
+		require.Equal(t, expected, listWithdrawals(node.User.Address(), limit))
+		require.Equal(t, []opstack.IncludedWithdrawal{expected[1], expected[4]}, listWithdrawals(target, limit))
+		require.Equal(t, ofSender, listWithdrawals(sender, limit))
+		require.Empty(t, listWithdrawals(protocol.Address{0xbb}, limit))
+	}
+}

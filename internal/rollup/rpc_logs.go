@@ -162,16 +162,9 @@ func (s *store) findLogs(filter *LogFilter, firstBlock, lastBlock protocol.Uint6
 	if err != nil {
 		return nil, err
 	}
-	for _, at := range slices.Backward(positions) {
-		included, err := s.getInclusion(at)
-		if err != nil {
-			return nil, err
-		}
-		if !collector.addInclusion(included) {
-			break
-		}
-	}
-	return collector.logs, collector.checkLimits()
+	slices.Reverse(positions)
+	err = s.visitInclusions(positions, collector.addInclusion)
+	return collector.logs, cmp.Or(err, collector.checkLimits())
 }
 
 type logCollector struct {

@@ -1,8 +1,8 @@
 package rollup
 
 import (
-	"context"
 	"errors"
+	"time"
 
 	"arbiter/internal/opstack"
 	"arbiter/internal/rollup/chain"
@@ -60,6 +60,16 @@ func newBlockRef(block *chain.Block) (ref opstack.L2BlockRef) {
 type rollupAPI struct {
 	store  *store
 	access *chainAccess
+	// epochInterval is the node's own. The sequencer's is expected to be equal.
+	epochInterval time.Duration
+}
+
+// GetSchedule returns the head and the time between blocks.
+func (a *rollupAPI) GetSchedule() opstack.Schedule {
+	return opstack.Schedule{
+		FinalizedBlock:  a.store.head.Load().Number,
+		BlockIntervalNs: protocol.Uint64(a.epochInterval) / a.store.genesis.BlocksPerEpoch,
+	}
 }
 
 // GetEpochs returns up to count consecutive completed epochs from firstEpoch. A later pruned epoch ends the result,
@@ -78,17 +88,4 @@ func (a *rollupAPI) GetEpochs(firstEpoch, count protocol.Uint64) ([]opstack.Epoc
 		epochs = append(epochs, epoch)
 	}
 	return epochs, nil
-}
-
-// GetWithdrawal finds a withdrawal by its hash or by its transaction's hash. It returns nil if there is none.
-func (a *rollupAPI) GetWithdrawal(ctx context.Context, hash protocol.Hash) (*opstack.IncludedWithdrawal, error) {
-	found, err := a.access.findInclusion(ctx, hash)
-	if found == nil || found.Withdrawal == nil {
-		return nil, err
-	}
-	return &opstack.IncludedWithdrawal{
-		Withdrawal:      *found.getWithdrawal(),
-		BlockNumber:     found.BlockNumber,
-		TransactionHash: found.Hash,
-	}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"arbiter/client"
 	"arbiter/internal/bridge"
@@ -34,6 +35,8 @@ type Client struct {
 	// paysOnL1 means that a portal pays, and no bridge. locator is nil unless the network also names an L1 node.
 	paysOnL1 bool
 	locator  *l1.Locator
+	// pageCache is set only in the copy that describePage makes.
+	pageCache *sync.Map
 }
 
 // Connect returns a client for a deployment. Either a bridge or a replica must answer.

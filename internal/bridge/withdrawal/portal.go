@@ -59,11 +59,15 @@ func (c *Client) readPortal(ctx context.Context, hash protocol.Hash) (protocol.L
 		}
 		return *status, l1.WithdrawalState{}, err
 	}
-	contracts, err := c.locator.RefreshContracts(ctx)
+	contracts, err := readOnce(c.pageCache, "contracts", func() (*l1.Contracts, error) {
+		return c.locator.RefreshContracts(ctx)
+	})
 	if err != nil {
 		return protocol.L1Status{}, l1.WithdrawalState{}, err
 	}
-	status, statusError := contracts.GetStatus(ctx, protocol.Amount{})
+	status, statusError := readOnce(c.pageCache, "portal", func() (protocol.L1Status, error) {
+		return contracts.GetStatus(ctx, protocol.Amount{})
+	})
 	state, stateError := contracts.GetWithdrawalState(ctx, hash)
 	return status, state, cmp.Or(statusError, stateError)
 }
@@ -158,5 +162,5 @@ func (c *Client) readUnrelayedProgress(ctx context.Context, epoch, delayMs proto
 			return newProgress(StateOutage, nil, "%s", problem.Detail)
 		}
 	}
-	return newProgress(StateResolved, nil, "epoch %d has resolved, and its root is on the way to L1", epoch)
+	return newProgress(StateResolved, &delayMs, "epoch %d has resolved, and its root is on the way to L1", epoch)
 }

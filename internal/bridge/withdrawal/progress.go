@@ -28,6 +28,13 @@ func (c *Client) readProgress(ctx context.Context, hash protocol.Hash, epoch pro
 
 // readEpochProgress returns the progress of a withdrawal whose root the payer does not have.
 func (c *Client) readEpochProgress(ctx context.Context, epoch, holdMs protocol.Uint64) Progress {
+	progress, _ := readOnce(c.pageCache, [2]protocol.Uint64{epoch, holdMs}, func() (Progress, error) {
+		return c.fetchEpochProgress(ctx, epoch, holdMs), nil
+	})
+	return progress
+}
+
+func (c *Client) fetchEpochProgress(ctx context.Context, epoch, holdMs protocol.Uint64) Progress {
 	ctx, cancel := withTimeShare(ctx, 4)
 	defer cancel()
 	description, err := c.arbiter.GetEpoch(ctx, epoch)
@@ -39,7 +46,14 @@ func (c *Client) readEpochProgress(ctx context.Context, epoch, holdMs protocol.U
 		const format = "no replica with a quorum answers, and challenge windows pause without one: %v"
 		return newProgress(StateOutage, nil, format, err)
 	}
-	return describeEpoch(description, settings.Parameters.WindowMs, holdMs)
+	progress := describeEpoch(description, settings.Parameters.WindowMs, holdMs)
+	if progress.State == StateUnsealed {
+		if schedule, err := c.rollup.GetSchedule(ctx); err == nil {
+			sealDelayMs := schedule.EstimateDelayMs(description.L2BlockNumber)
+			progress.TimeLeftMs = new(sealDelayMs + settings.Parameters.WindowMs + holdMs)
+		}
+	}
+	return progress
 }
 
 // describeView returns the progress of a withdrawal, unless that depends on the state of its epoch in the arbiter.
@@ -89,7 +103,7 @@ func describeEpoch(epoch protocol.Epoch, windowMs, holdMs protocol.Uint64) Progr
 	delay := time.Duration(windowMs+holdMs) * time.Millisecond
 	switch state := epoch.State; {
 	case state == protocol.EpochResolved:
-		return newProgress(StateResolved, nil,
+		return newProgress(StateResolved, &holdMs,
 			"epoch %d has resolved, and the bridge has yet to accept its root", epoch.Epoch)
 	case epoch.TimeLeftMs != nil && epoch.AwaitsEndorsement:
 		return newProgress(StateUnendorsed, new(*epoch.TimeLeftMs+holdMs),
@@ -104,7 +118,7 @@ func describeEpoch(epoch protocol.Epoch, windowMs, holdMs protocol.Uint64) Progr
 	case state == protocol.EpochBlocked:
 		return newProgress(StateDisputed, nil, "epoch %d waits for a dispute in an earlier epoch", epoch.Epoch)
 	case state == protocol.EpochSealed:
-		return newProgress(StateUnproposed, nil,
+		return newProgress(StateUnproposed, new(windowMs+holdMs),
 			"epoch %d has no proposal; the window and the hold then take %s", epoch.Epoch, delay)
 	default:
 		return newProgress(StateUnsealed, nil,

@@ -42,7 +42,8 @@ const (
 // Progress tells a user what a withdrawal is waiting for.
 type Progress struct {
 	State State `json:"state"`
-	// TimeLeftMs is the time until the withdrawal is claimable, the bridge's hold included, or nil if it is unknown.
+	// TimeLeftMs is the expected time until the withdrawal is claimable if no dispute starts, or nil if it is unknown.
+	// It includes the bridge's hold or the portal's delay.
 	TimeLeftMs *protocol.Uint64 `json:"timeLeftMs"`
 	Detail     string           `json:"detail"`
 }

@@ -10,16 +10,16 @@ import (
 
 func TestOnlyAnUndisputedEpochHasTimeLeft(t *testing.T) {
 	const windowMs, holdMs = 5000, 700
-	for epochState, expected := range map[protocol.EpochState]State{
-		protocol.EpochUnsealed: StateUnsealed,
-		protocol.EpochSealed:   StateUnproposed,
-		protocol.EpochDisputed: StateDisputed,
-		protocol.EpochBlocked:  StateDisputed,
-		protocol.EpochResolved: StateResolved,
+	for epochState, expected := range map[protocol.EpochState]Progress{
+		protocol.EpochUnsealed: {State: StateUnsealed}, // Its time needs a rollup node's schedule.
+		protocol.EpochSealed:   {State: StateUnproposed, TimeLeftMs: new(protocol.Uint64(windowMs + holdMs))},
+		protocol.EpochDisputed: {State: StateDisputed},
+		protocol.EpochBlocked:  {State: StateDisputed},
+		protocol.EpochResolved: {State: StateResolved, TimeLeftMs: new(protocol.Uint64(holdMs))},
 	} {
 		progress := describeEpoch(protocol.Epoch{State: epochState}, windowMs, holdMs)
-		require.Equal(t, expected, progress.State, epochState)
-		require.Nil(t, progress.TimeLeftMs, epochState)
+		require.Equal(t, expected.State, progress.State, epochState)
+		require.Equal(t, expected.TimeLeftMs, progress.TimeLeftMs, epochState)
 	}
 	for awaitsEndorsement, expected := range map[bool]State{false: StatePending, true: StateUnendorsed} {
 		epoch := protocol.Epoch{

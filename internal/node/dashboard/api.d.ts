@@ -77,7 +77,6 @@ declare namespace Api {
     getAccount: Account;
     getPayouts: Page<Payout>;
     getRelease: Release | null;
-    getReleases: Page<Release>;
     getEvents: Page<Event>;
     getEpochs: Page<Epoch>;
     getClaim: Claim | null;
@@ -86,10 +85,16 @@ declare namespace Api {
     getEvidence: Evidence | null;
   }
 
-  type Services = { replicaUrls: string[] | null; hasBridge: boolean };
+  type Services = { replicaUrls: string[] | null; hasBridge: boolean; hasRollup: boolean };
   type Bridge = { holdMs: Hex; haltCause?: string; notReadyCause?: string; control?: BridgeState } & Partial<
-    Record<"lacksLaterRoot" | "paidOnL1", boolean>
+    Record<"lacksLaterRoot" | "paidOnL1" | "paysAutomatically", boolean> & { paidEpoch: Hex }
   >;
+  type Schedule = Record<"finalizedBlock" | "blockIntervalNs", Hex>;
+  type ListedWithdrawal = Payment &
+    Record<"withdrawalHash" | "transactionHash" | "blockNumber", Hex> & {
+      transfer?: { recipient: Hex; token?: Hex; tokenAmount?: Hex };
+      paid: boolean | null;
+    };
   type Hold = { holdLeftMs: Hex };
 
   /** The result of each route below /lookup/ (handler.go). */
@@ -100,6 +105,8 @@ declare namespace Api {
     portal: { finalized: boolean; paid: boolean | null; replayable?: true; held?: true; timeLeftMs: Hex | null } | null;
     release: Release | null;
     withdrawal: { transactionHash: Hex } | null;
+    withdrawals: Page<ListedWithdrawal>;
+    schedule: Schedule;
     receipt: { blockNumber: Hex; status?: Hex; logs: Log[] } | null;
   }
 }

@@ -3,12 +3,15 @@
 package dashboard
 
 import (
+	"context"
 	"embed"
 	"io/fs"
 	"maps"
 	"net/http"
 	"path"
 	"slices"
+
+	"arbiter/internal/opstack"
 )
 
 //go:embed static
@@ -43,8 +46,16 @@ func newRoutes(settings Config, readPortal PortalReader) map[string]http.Handler
 		"GET /lookup/withdrawal/{argument}": rollupNodes.newHandler("rollup_getWithdrawal"),
 		"GET /lookup/receipt/{argument}":    rollupNodes.newHandler("eth_getTransactionReceipt"),
 		"GET /lookup/portal/{argument}":     newPortalHandler(readPortal),
+
+		"GET /lookup/withdrawals/{address}/{cursor}": newAddressHandler(rollupNodes, bridges, readPortal != nil),
+		"GET /lookup/schedule": newLookupHandler("schedule", func(ctx context.Context, _ string) (any, error) {
+			return queryUpstream(ctx, rollupNodes, opstack.ReadSchedule)
+		}),
 		"GET /lookup/services": func(writer http.ResponseWriter, _ *http.Request) {
-			writeJSON(writer, map[string]any{"replicaUrls": settings.ReplicaURLs, "hasBridge": len(bridges.urls) > 0})
+			writeJSON(writer, map[string]any{
+				"replicaUrls": settings.ReplicaURLs,
+				"hasBridge":   len(bridges.urls) > 0, "hasRollup": len(rollupNodes.urls) > 0,
+			})
 		},
 	}
 	assets, _ := fs.Glob(files, "static/assets/*") // The pattern is valid.

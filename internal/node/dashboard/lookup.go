@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/opstack"
 	"arbiter/internal/wire/httpconn"
 	"arbiter/protocol"
 )
@@ -52,11 +53,12 @@ func newUpstream(urls []string) *upstream {
 
 // newHandler returns a handler that relays the result of one read-only method, with the path value "argument" if any.
 func (u *upstream) newHandler(method string) http.HandlerFunc {
-	return newLookupHandler(method, u.slots, func(ctx context.Context, argument string) (any, error) {
-		if argument == "" {
-			return u.callMethod(ctx, method, nil)
+	return newLookupHandler(method, func(ctx context.Context, argument string) (any, error) {
+		var arguments []any
+		if argument != "" {
+			arguments = append(arguments, argument)
 		}
-		return u.callMethod(ctx, method, []any{argument})
+		return callUpstream[json.RawMessage](ctx, u, method, arguments...)
 	})
 }
 
@@ -65,20 +67,22 @@ type PortalReader func(ctx context.Context, hash protocol.Hash) (l1.WithdrawalSt
 
 func newPortalHandler(readPortal PortalReader) http.HandlerFunc {
 	slots := semaphore.NewWeighted(maxPortalLookups)
-	return newLookupHandler("portal", slots, func(ctx context.Context, argument string) (any, error) {
+	return newLookupHandler("portal", func(ctx context.Context, argument string) (any, error) {
 		if readPortal == nil {
 			return nil, nil
 		}
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer slots.Release(1)
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
 		return readPortal(ctx, common.HexToHash(argument))
 	})
 }
 
-// newLookupHandler returns a handler that calls lookUp with the path value "argument" while it holds one of slots.
-func newLookupHandler(
-	subject string, slots *semaphore.Weighted, lookUp func(ctx context.Context, argument string) (any, error),
-) http.HandlerFunc {
+// newLookupHandler returns a handler that calls lookUp with the path value "argument".
+func newLookupHandler(subject string, lookUp func(ctx context.Context, argument string) (any, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		argument := request.PathValue("argument")
 		if argument != "" && !argumentPattern.MatchString(argument) {
@@ -87,13 +91,7 @@ func newLookupHandler(
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 		defer cancel()
-		// The queue is first in, first out. A connection has one request in it, so all connections take turns.
-		var result any
-		err := slots.Acquire(ctx, 1)
-		if err == nil {
-			result, err = lookUp(ctx, argument)
-			slots.Release(1)
-		}
+		result, err := lookUp(ctx, argument)
 		if err != nil {
 			// The body tells this status from that of a reverse proxy whose replica is down.
 			writeJSONWithStatus(writer, http.StatusBadGateway, map[string]string{"noAnswer": subject})
@@ -103,34 +101,53 @@ func newLookupHandler(
 	}
 }
 
-func (u *upstream) callMethod(ctx context.Context, method string, arguments []any) (json.RawMessage, error) {
+func callUpstream[T any](ctx context.Context, u *upstream, method string, arguments ...any) (T, error) {
+	return queryUpstream(ctx, u, func(ctx context.Context, call opstack.CallFunc) (result T, err error) {
+		err = call(ctx, &result, method, arguments...)
+		return result, err
+	})
+}
+
+// queryUpstream returns the result of query on the first node for which it succeeds.
+func queryUpstream[T any](
+	ctx context.Context, u *upstream, query func(context.Context, opstack.CallFunc) (T, error),
+) (result T, _ error) {
+	// The queue is first in, first out. A connection has one request in it, so all connections take turns.
+	if err := u.slots.Acquire(ctx, 1); err != nil {
+		return result, err
+	}
+	defer u.slots.Release(1)
 	firstIndex := int(u.preferredIndex.Load())
 	for offset := range u.urls {
 		index := (firstIndex + offset) % len(u.urls)
-		result, err := u.callNode(ctx, u.urls[index], method, arguments)
+		result, err := queryNode(ctx, u, u.urls[index], query)
 		if err == nil {
 			u.preferredIndex.Store(int64(index))
 			return result, nil
 		}
 		if ctx.Err() != nil {
-			u.preferredIndex.Store(int64(index)) // The next lookup skips the nodes that have failed.
+			// The next lookup skips the nodes that have failed, and also this one unless the visitor has left.
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				index = (index + 1) % len(u.urls)
+			}
+			u.preferredIndex.Store(int64(index))
 			break
 		}
 	}
-	return nil, errors.New("no node answers")
+	return result, errors.New("no node answers")
 }
 
-func (u *upstream) callNode(ctx context.Context, url, method string, arguments []any) (json.RawMessage, error) {
+func queryNode[T any](
+	ctx context.Context, u *upstream, url string, query func(context.Context, opstack.CallFunc) (T, error),
+) (result T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	connection, err := rpc.DialOptions(ctx, url, rpc.WithHTTPClient(u.client))
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	defer connection.Close()
-	var result json.RawMessage
-	err = connection.CallContext(ctx, &result, method, arguments...)
-	return result, err
+	return query(ctx, connection.CallContext)
 }
 
 func writeJSON(writer http.ResponseWriter, value any) {

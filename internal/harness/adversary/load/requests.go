@@ -120,6 +120,10 @@ func (b *requestBuilder) buildRoute() string {
 			return "1"
 		case name == "{segment}":
 			return fmt.Sprint(b.index % b.domain.SegmentCount())
+		case name == "{address}":
+			return b.identity.Address().Hex()
+		case name == "{cursor}":
+			return "0x0"
 		case b.index%2 == 0:
 			return "0x1"
 		}

@@ -1,17 +1,23 @@
-// Polls of the steps after a resolution. Each can block while its step is down, so each has its own loop.
+// Polls of the steps before a seal and after a resolution. Each can block while its step is down, so each has its own loop.
 
 import { callMethod, catchRpcError, lookUpValue } from "./rpc.js";
 import { state } from "./state.js";
 
 /** @param {number} intervalMs */
 export function pollDelivery(intervalMs) {
-  for (const refresh of [refreshBridge, refreshCertificate, refreshL1]) repeatRefresh(refresh, intervalMs);
+  for (const refresh of [refreshSchedule, refreshBridge, refreshCertificate, refreshL1]) {
+    repeatRefresh(refresh, intervalMs);
+  }
 }
 
 /** @param {() => Promise<void>} refresh @param {number} intervalMs */
 async function repeatRefresh(refresh, intervalMs) {
   if (!document.hidden && !state.failure) await refresh().catch(catchRpcError).catch(reportError);
   setTimeout(repeatRefresh, intervalMs, refresh, intervalMs);
+}
+
+async function refreshSchedule() {
+  if (state.services?.hasRollup) state.schedule = await lookUpValue("schedule");
 }
 
 async function refreshBridge() {

@@ -8,7 +8,7 @@ export const scanLength = 2000;
 const maxScannedClaims = 500;
 const maxCachedPages = 200;
 
-/** @typedef {"getEpochs" | "getEliminations" | "getPayouts" | "getReleases" | "getEvents"} ListMethod */
+/** @typedef {"getEpochs" | "getEliminations" | "getPayouts" | "getEvents"} ListMethod */
 
 /** Pages of entries that only a restore of the cluster changes. @type {Map<string, any[]>} */
 export const pageCache = new Map();

@@ -6,11 +6,12 @@ import { abbreviateHash, formatAmount, formatCount, formatDuration, formatIntege
 import { scanList } from "./lists.js";
 import { loadPortalAnswer } from "./portal.js";
 import { callMethod, lookUpValue } from "./rpc.js";
-import { createAnswer, findEpochOfBlock, loadSettlement } from "./settlement.js";
+import { createAnswer, findEpochOfBlock, loadSettlement, loadUnconfirmedAnswer } from "./settlement.js";
 import { loadConfig, loadL1Status, loadSummary, lookUpInBridge } from "./state.js";
 import { getDeadlineMs, needsEndorsement } from "./tree.js";
 import { describeTransfer, listWithdrawals } from "./withdrawal.js";
 /** @import { Content } from "./dom.js" */
+/** @import { Listing } from "./address_withdrawals.js" */
 /** @import { Answer } from "./settlement.js" */
 /** @import { Transfer } from "./withdrawal.js" */
 
@@ -101,18 +102,6 @@ async function loadReleaseResult(query, hash) {
   return createResult(describeWithdrawal(query, hash, release), answer);
 }
 
-/** The arbiter's list is no evidence of a payment, because a bridge can hold a release. @param {Api.Release} release */
-async function loadUnconfirmedAnswer({ number, epoch }) {
-  const deniedEpoch = BigInt((await loadSummary()).bridge.deniedEpoch);
-  const listing = `The arbiter lists it as release ${formatInteger(number)}`;
-  if (deniedEpoch > 0n && BigInt(epoch) >= deniedEpoch) {
-    const explanation = `${listing}, but its root is denied. It is paid only if a bridge's hold had ended before that.`;
-    return createAnswer("error", "Denied, payment not confirmed", explanation);
-  }
-  const explanation = `${listing}. No bridge reports its payment, which a hold or a pause can delay.`;
-  return createAnswer("pending", "Released, payment not confirmed", explanation);
-}
-
 /** @param {Api.Hex} query the hash that found it @param {Api.Hex} hash @param {Transfer} transfer */
 function describeWithdrawal(query, hash, transfer) {
   const link = createLink(`withdrawal/${query}`, `Withdrawal ${abbreviateHash(hash)}`);
@@ -154,8 +143,8 @@ async function describePendingClaim(claim) {
   ].join(" ");
 }
 
-/** @param {Api.Account} account */
-export async function loadAccountResult({ address, balance, eliminated, pendingProposals }) {
+/** @param {Api.Account} account @param {Listing | undefined} listing its newest withdrawals */
+export async function loadAccountResult({ address, balance, eliminated, pendingProposals }, listing) {
   const subject = [createLink(`address/${address}`, `Address ${abbreviateHash(address)}`)];
   if (eliminated)
     return createResult(
@@ -164,10 +153,8 @@ export async function loadAccountResult({ address, balance, eliminated, pendingP
     );
   const { bond, vanguards } = (await loadConfig()).parameters;
   if (BigInt(balance) === 0n && !vanguards.includes(address)) {
-    const explanation = "It has no bond. To follow a withdrawal that is not paid yet, search for its transaction hash.";
-    const count = (await loadReleases(address)).length;
-    const headline = count > 0 ? `${formatCount(count, "withdrawal")} released` : "Not a proposer";
-    return createResult(subject, createAnswer("", headline, explanation));
+    const payouts = listing?.rows.length ? undefined : await describePayouts(address);
+    return createResult(subject, payouts ?? describeListing(listing));
   }
   const role = vanguards.includes(address) ? "This vanguard" : "It";
   const proposals = formatCount(pendingProposals, "pending proposal");
@@ -176,9 +163,27 @@ export async function loadAccountResult({ address, balance, eliminated, pendingP
   return createResult(subject, createAnswer(BigInt(balance) >= BigInt(bond) ? "ok" : "warning", headline, explanation));
 }
 
-/** Returns the recent releases to an address, newest first. @param {Api.Hex} address */
-export async function loadReleases(address) {
-  if (await loadL1Status()) return []; // A release there is only an entry of the bridge's table.
-  const releases = await scanList("getReleases", Number((await callMethod("getSummary")).releaseCount));
-  return releases.filter((release) => release.target === address);
+/** Returns undefined unless the address has received a recent bond payout. @param {Api.Hex} address */
+async function describePayouts(address) {
+  const scanned = await scanList("getPayouts", Number((await loadSummary()).payoutCount));
+  const payouts = scanned.filter(({ recipient }) => recipient === address);
+  if (payouts.length === 0) return undefined;
+  const total = payouts.reduce((sum, { amount }) => sum + BigInt(amount), 0n);
+  const explanation = `It has no bond, and has recently received ${formatAmount(`0x${total.toString(16)}`)} from bonds.`;
+  return createAnswer("ok", formatCount(payouts.length, "bond payout"), explanation);
+}
+
+/** @param {Listing | undefined} listing the newest withdrawals of an address without a bond */
+function describeListing(listing) {
+  if (!listing) {
+    const explanation = "It has no bond, and this replica has no answer from a rollup node about its withdrawals.";
+    return createAnswer("warning", "No answer yet", explanation);
+  }
+  const { rows, next } = listing;
+  if (rows.length === 0) return createAnswer("", `No ${next ? "recent " : ""}withdrawals`, "It has no bond either.");
+  const count = `${formatCount(rows.length, "withdrawal")}${next ? " or more" : ""}`;
+  const unpaid = rows.filter(({ answer }) => answer.state !== "ok");
+  if (unpaid.length === 0) return createAnswer("ok", count, next ? "The newest ones are paid." : "Each is paid.");
+  const { state, headline } = unpaid[0].answer;
+  return createAnswer(state, count, `The newest without a confirmed payment: ${headline}.`);
 }

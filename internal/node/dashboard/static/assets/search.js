@@ -1,5 +1,6 @@
 // The search field, which takes a block, an epoch, a transaction, a withdrawal, a claim, a root or an address.
 
+import { loadListing } from "./address_withdrawals.js";
 import { createElement, getElement } from "./dom.js";
 import { findRootResult } from "./history.js";
 import { LiveRegion } from "./live.js";
@@ -46,7 +47,10 @@ async function loadResults(text) {
     return [result ?? createNotFoundResult("No recent root or claim matches. Enter the whole hash.")];
   }
   const address = matchHex(text, 40);
-  if (address) return [await loadAccountResult(await callMethod("getAccount", address))];
+  if (address) {
+    const [account, listing] = await Promise.all([callMethod("getAccount", address), loadListing(address)]);
+    return [await loadAccountResult(account, listing)];
+  }
   const [, kind, digits] = /^(block|epoch|)\s*#?(.*)$/s.exec(text.toLowerCase()) ?? [];
   const number = matchInteger(digits);
   if (number === undefined) {

@@ -38,7 +38,7 @@ export async function loadSettlement(number) {
   }
   const isPaused = controls.some(({ paused }) => paused);
   const epoch = await loadUnresolvedEpoch(provingEpoch, summary);
-  let answer = epoch && describeEpoch(epoch, isPaused || l1 ? undefined : bridge, config);
+  let answer = epoch && describeEpoch(epoch, isPaused || l1 ? undefined : bridge, l1, config);
   if (answer && number === 0n) {
     answer = createAnswer("pending", "Final, not claimable yet", `Its withdrawals need epoch 1: ${answer.headline}.`);
   }
@@ -58,7 +58,19 @@ export async function loadSettlement(number) {
   if (bridge && !summary.bridge.open && Number(config.ruleVersion) > 1) {
     return createAnswer("warning", "Final, not claimable yet", "A guardian has yet to import the earlier releases.");
   }
-  return describeHold(bridge, bridge && (await lookUpInBridge("hold", provingEpoch)));
+  return describeHold(provingEpoch, bridge, bridge && (await lookUpInBridge("hold", provingEpoch)));
+}
+
+/** The arbiter's list is no evidence of a payment, because a bridge can hold a release. @param {Api.Release} release */
+export async function loadUnconfirmedAnswer({ number, epoch }) {
+  const deniedEpoch = BigInt((await loadSummary()).bridge.deniedEpoch);
+  const listing = `The arbiter lists it as release ${formatInteger(number)}`;
+  if (deniedEpoch > 0n && BigInt(epoch) >= deniedEpoch) {
+    const explanation = `${listing}, but its root is denied. It is paid only if a bridge's hold had ended before that.`;
+    return createAnswer("error", "Denied, payment not confirmed", explanation);
+  }
+  const explanation = `${listing}. No bridge reports its payment, which a hold or a pause can delay.`;
+  return createAnswer("pending", "Released, payment not confirmed", explanation);
 }
 
 /**
@@ -72,8 +84,13 @@ async function loadUnresolvedEpoch(number, summary) {
   return epoch.state === "resolved" ? undefined : epoch;
 }
 
-/** @param {Api.Bridge | undefined} bridge @param {Api.Hold | null | undefined} hold */
-function describeHold(bridge, hold) {
+/** @param {Api.Bridge} bridge */
+function getOutcome(bridge) {
+  return bridge.paysAutomatically ? "Paid" : "Claimable";
+}
+
+/** @param {bigint} epoch @param {Api.Bridge | undefined} bridge @param {Api.Hold | null | undefined} hold */
+function describeHold(epoch, bridge, hold) {
   if (!bridge || hold === undefined) {
     return createAnswer(
       "resolved",
@@ -88,16 +105,49 @@ function describeHold(bridge, hold) {
   if (!hold || holdLeftMs > 0) {
     return createAnswer(
       "pending",
-      `Claimable in ${formatDuration(holdLeftMs)}`,
+      `${getOutcome(bridge)} in ${formatDuration(holdLeftMs)}`,
       "The root is final, and the bridge holds withdrawals until then.",
     );
   }
+  if (bridge.paysAutomatically && epoch > BigInt(bridge.paidEpoch ?? 0)) {
+    return createAnswer("resolved", "Final and being paid", "The bridge's hold has ended, and it pays by itself.");
+  }
+  if (bridge.paysAutomatically) return createAnswer("resolved", "Final and released", "The bridge's hold has ended.");
   return createAnswer("resolved", "Final and claimable", "The bridge's hold has ended.");
 }
 
-/** @param {Api.Epoch} epoch @param {Api.Bridge | undefined} bridge @param {Api.Config} config */
-function describeEpoch(epoch, bridge, { parameters }) {
-  const windowText = formatDuration(Number(parameters.windowMs));
+/**
+ * Returns the expected time until the payment, or else until the root is final.
+ * @param {number} finalInMs @param {Api.Bridge | undefined} bridge @param {Api.L1Status | null} l1
+ * @param {string} step what the epoch waits for, if its window has not started
+ */
+function describeCountdown(finalInMs, bridge, l1, step = "") {
+  const formatTime = (/** @type {number} */ timeMs) => `${step && "about "}${formatDuration(timeMs)}`;
+  if (bridge) {
+    const headline = `${getOutcome(bridge)} in ${formatTime(finalInMs + Number(bridge.holdMs))}`;
+    const explanation = `Unless it is disputed, the root is final in ${formatTime(finalInMs)}.`;
+    return createAnswer("pending", headline, `${step}${explanation} The bridge's hold follows.`);
+  }
+  const payer = l1
+    ? `the portal, which can pay them in about ${formatDuration(finalInMs + Number(l1.withdrawalDelayMs))}`
+    : "the bridge";
+  const explanation = `${step}That holds unless it is disputed. Withdrawals then wait for ${payer}.`;
+  return createAnswer("pending", `Final in ${formatTime(finalInMs)}`, explanation);
+}
+
+/** Returns undefined without an answer from a rollup node. @param {Api.Epoch} epoch */
+function estimateSealMs({ l2BlockNumber }) {
+  if (!state.schedule) return undefined;
+  const blockCount = Math.max(0, Number(l2BlockNumber) - Number(state.schedule.finalizedBlock));
+  return (blockCount * Number(state.schedule.blockIntervalNs)) / 1e6;
+}
+
+/**
+ * @param {Api.Epoch} epoch @param {Api.Bridge | undefined} bridge @param {Api.L1Status | null} l1
+ * @param {Api.Config} config
+ */
+function describeEpoch(epoch, bridge, l1, { parameters }) {
+  const windowMs = Number(parameters.windowMs);
   const timeLeft = formatDuration(Number(epoch.timeLeftMs));
   if (epoch.awaitsEndorsement) {
     const explanation = `Without a vanguard's endorsement or a validity proof, the root is final in ${timeLeft}.`;
@@ -105,17 +155,7 @@ function describeEpoch(epoch, bridge, { parameters }) {
   }
   switch (epoch.state) {
     case "pending":
-      if (!bridge)
-        return createAnswer(
-          "pending",
-          `Final in ${timeLeft}`,
-          `That holds unless it is disputed. Withdrawals then wait for the ${state.l1 ? "portal" : "bridge"}.`,
-        );
-      return createAnswer(
-        "pending",
-        `Claimable in ${formatDuration(Number(epoch.timeLeftMs) + Number(bridge.holdMs))}`,
-        `Unless it is disputed, the root is final in ${timeLeft}. The bridge's hold follows.`,
-      );
+      return describeCountdown(Number(epoch.timeLeftMs), bridge, l1);
     case "disputed":
       return createAnswer(
         "disputed",
@@ -129,12 +169,10 @@ function describeEpoch(epoch, bridge, { parameters }) {
         "Epochs resolve in order, and an earlier one is disputed.",
       );
     case "sealed":
-      return createAnswer("sealed", "Not proposed yet", `Its ${windowText} window starts with the first proposal.`);
-    default:
-      return createAnswer(
-        "unsealed",
-        "Not sealed yet",
-        `Its ${windowText} window starts once it is sealed and proposed.`,
-      );
+      return describeCountdown(windowMs, bridge, l1, "Not proposed yet. ");
   }
+  const sealMs = estimateSealMs(epoch);
+  if (sealMs !== undefined) return describeCountdown(sealMs + windowMs, bridge, l1, "Not sealed yet. ");
+  const explanation = `Its ${formatDuration(windowMs)} window starts once it is sealed and proposed.`;
+  return createAnswer("unsealed", "Not sealed yet", explanation);
 }

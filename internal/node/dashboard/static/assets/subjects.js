@@ -1,5 +1,6 @@
 // The views of an epoch, a claim and an address.
 
+import { createListingTable, loadListing } from "./address_withdrawals.js";
 import {
   createCode,
   createCopyable,
@@ -16,7 +17,7 @@ import { findRemovedClaimResult } from "./history.js";
 import { scanLength, scanList, scanPendingClaims } from "./lists.js";
 import { createClaimTable, createEliminationTable } from "./panels.js";
 import { parseHex, parseInteger } from "./parse.js";
-import { loadAccountResult, loadClaimResult, loadEpochResult, loadReleases } from "./results.js";
+import { loadAccountResult, loadClaimResult, loadEpochResult } from "./results.js";
 import { callMethod } from "./rpc.js";
 
 const maxTableLength = 25;
@@ -107,36 +108,36 @@ function createEliminationSection(title, eliminations) {
 /** @param {string} text an address @param {string} [lastText] the number of the newest payout to list */
 export async function loadAddress(text, lastText) {
   const address = parseHex(text, 40, "an address");
-  const [account, summary] = await Promise.all([callMethod("getAccount", address), callMethod("getSummary")]);
+  const [account, summary, listing] = await Promise.all([
+    callMethod("getAccount", address),
+    callMethod("getSummary"),
+    loadListing(address),
+  ]);
   const payoutCount = Number(summary.payoutCount);
   const lastPayout = Math.min(payoutCount, Number(parseInteger(lastText ?? summary.payoutCount, "a payout number")));
   const lastElimination = Number(summary.ledger.eliminatedCount) - (payoutCount - lastPayout);
   const eliminations = account.eliminated ? await scanList("getEliminations", lastElimination) : [];
+  // The payouts have no index by address, so the view of a user scans them only on request.
+  const isUser = Number(listing?.rows.length) > 0 && BigInt(account.balance) === 0n && !account.eliminated;
   return [
-    await loadAccountResult(account),
+    await loadAccountResult(account, listing),
     createFields({ Address: createCopyable(address) }),
-    createReleaseSection(await loadReleases(address)),
+    listing?.rows.length || listing?.next ? createSection("Withdrawals", ...createListingTable(address, listing)) : "",
     Number(account.pendingProposals) > 0 ? await loadProposals(account) : "",
     createEliminationSection(
       "Elimination",
       eliminations.filter((item) => item.account === address),
     ),
-    await loadPayouts(address, lastPayout),
+    isUser && !lastText
+      ? createParagraph("note", createLink(`address/${address}/${lastPayout}`, "Bond payouts"))
+      : await loadPayouts(address, lastPayout),
   ];
 }
 
-/** @param {Api.Release[]} releases */
-function createReleaseSection(releases) {
-  if (releases.length === 0) return "";
-  const rows = releases
-    .slice(0, maxTableLength)
-    .map(({ withdrawalHash, epoch, number, value }) => [
-      createLink(`withdrawal/${withdrawalHash}`, createShortHash(withdrawalHash)),
-      formatInteger(epoch),
-      formatInteger(number),
-      formatAmount(value),
-    ]);
-  return createSection("Latest withdrawals", createTable(["Withdrawal", "Epoch", "No.", "Amount"], rows, ""));
+/** @param {string} text an address @param {string} [cursorText] */
+export async function loadWithdrawals(text, cursorText = "0") {
+  const address = parseHex(text, 40, "an address");
+  return createListingTable(address, await loadListing(address, parseInteger(cursorText, "a cursor")));
 }
 
 /** @param {Api.Hex} address @param {number} last the number of the newest payout to list */

@@ -16,7 +16,7 @@ import { loadParameters } from "./parameters.js";
 import { parseHex, parseInteger } from "./parse.js";
 import { loadBlockResult, loadTransactionResult } from "./results.js";
 import { callMethod } from "./rpc.js";
-import { loadAddress, loadClaim, loadEpoch } from "./subjects.js";
+import { loadAddress, loadClaim, loadEpoch, loadWithdrawals } from "./subjects.js";
 /** @import { Content } from "./dom.js" */
 
 const pageSize = 25;
@@ -36,6 +36,7 @@ export const views = new Map(
     roots: { title: "Resolved roots", load: loadRoots },
     transaction: { title: "Transaction", load: loadTransaction },
     withdrawal: { title: "Withdrawal", load: loadTransaction },
+    withdrawals: { title: "Older withdrawals", load: loadWithdrawals },
   }),
 );
 
