@@ -4,6 +4,7 @@ package main
 import (
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/harness/testworker"
 	"arbiter/internal/platform/cliutil"
 )
 
@@ -27,6 +28,7 @@ func newRootCommand() *cli.Command {
 		Commands: []*cli.Command{
 			newRunCommand(), newSearchCommand(), newAgeCommand(), newCompareCommand(), newChaosCommand(),
 			newCheckCommand(), newLoadCommand(), newRollupCommand(), newHostCommand(), newStrategiesCommand(),
+			testworker.NewCommand(),
 		},
 	}
 }

@@ -26,7 +26,9 @@ var localFlagNames = []string{
 	"replicas", "segments", "window", "vanguards", "fallback-window", "replica-processors", "replica-rtt", "tls",
 	"full-size", "depth", "rounds", "no-proposer", "kill-leader", "restart-agents", "chain",
 	"validity", "hosts", "host-cores", "epoch-interval", "lose-host", "lost-host", "host-loss-delay",
-	"blocks-per-epoch", "live-blocks", "chain-cache",
+	"blocks-per-epoch", "live-blocks", "chain-cache", "executors", "provers", "rollup-nodes", "late-prover",
+	"workers", "worker-slots", "sleeping-workers", "lying-workers", "late-workers", "slow-workers", "churn-percent",
+	"kill-scheduler", "kill-prover",
 }
 
 func newRunCommand() *cli.Command {
@@ -36,7 +38,7 @@ func newRunCommand() *cli.Command {
 		Usage: "settle epochs under an attack, and report delays and costs",
 		Flags: slices.Concat(
 			newClusterFlags(&scenario.Options), newEnvironmentFlags(&scenario), newDeploymentFlags(&scenario),
-			newAttackFlags(&scenario), newObserverFlags(&scenario), newChainFlags(),
+			newAttackFlags(&scenario), newObserverFlags(&scenario), newChainFlags(), newFleetFlags(&scenario),
 		),
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) error {
 			err := errors.Join(space.completeScenario(&scenario), readMixFlag(command, &scenario))
@@ -61,7 +63,7 @@ func newRunCommand() *cli.Command {
 func (w workspace) completeScenario(scenario *bench.Scenario) error {
 	executable, err := os.Executable()
 	scenario.LoadCommand = []string{executable, loadCommandName}
-	scenario.Binary = w.binary
+	scenario.Binary, scenario.BenchBinary = w.binary, executable
 	scenario.Directory = w.directory
 	scenario.Logger = w.logger
 	return err
@@ -128,6 +130,8 @@ func newDeploymentFlags(s *bench.Scenario) []cli.Flag {
 			Name: "deployment", Destination: &s.Deployment, TakesFile: true,
 			Usage: "attack the next epochs of the running test deployment that arbiter init wrote to `DIR`",
 		},
+		newSwitchFlag("pending-epochs", &s.AttacksPending,
+			"attack the oldest unresolved epochs of --deployment, which may be sealed already"),
 		newSwitchFlag("full-size", &s.IsFullSize, "4,000,000 accounts, and 3,600 blocks of 30,000 transfers per epoch"),
 		newSwitchFlag("tls", &s.HasTLS, "serve the public API over TLS"),
 		newTimeFlag("replica-rtt", &s.ReplicaRoundTrip, "", "round-trip time added between replicas"),
@@ -155,6 +159,7 @@ func newAttackFlags(s *bench.Scenario) []cli.Flag {
 	return []cli.Flag{
 		newCountFlag("identities", &s.Identities, 0, "bonded attackers of each attacked epoch"),
 		newCountFlag("attacked-epochs", &s.AttackedEpochs, 1, "epochs that are pending together, and attacked at once"),
+		newCountFlag("undisputed-epochs", &s.UndisputedEpochs, 0, "epochs of --depth that precede the attacked ones"),
 		newCountFlag("roots-per-identity", &s.RootsPerIdentity, 1, "wrong roots of each attacker in its epoch"),
 		&cli.StringFlag{
 			Name: "entry", Value: string(bench.EntryLast), Destination: (*string)(&s.Entry),

@@ -20,7 +20,7 @@ const killLead = 10 * time.Millisecond
 // planFlood describes the wrong siblings of a correct claim, and their branches.
 func (s *Scenario) planFlood(correct *agent.Claim) adversary.Plan {
 	plan := adversary.Plan{
-		Seed: adversary.NewSeed(s.Seed), Correct: correct, BranchLength: s.Depth - s.AttackedEpochs,
+		Seed: adversary.NewSeed(s.Seed), Correct: correct, BranchLength: s.countBranchEpochs(),
 		RootCounts: slices.Repeat([]int{s.RootsPerIdentity}, s.Identities),
 	}
 	if s.RootsPerIdentity == 1 {
@@ -46,7 +46,7 @@ func (r *round) signDecoys() []*adversary.Attacker {
 
 // prepareAttack signs, bonds and connects everything before the attack, so that none of it is timed.
 func (r *round) prepareAttack(ctx context.Context) (err error) {
-	for _, correct := range r.claims[:r.AttackedEpochs] {
+	for _, correct := range r.claims[r.UndisputedEpochs:][:r.AttackedEpochs] {
 		r.flood = append(r.flood, r.planFlood(correct).SignAttackers(r.cluster.Domain)...)
 	}
 	r.decoys = r.signDecoys()
@@ -86,13 +86,18 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 	if !r.NoProbe {
 		r.startActivity(activities, "the honest probe", r.probeWrites)
 	}
-	if r.AttackedEpochs > 1 { // The wrong roots of a later epoch need their parent.
-		if _, err := r.waitForClaim(ctx, r.claims[r.AttackedEpochs-1].Parent); err != nil {
+	if r.hasFleetFaults() {
+		r.startActivity(activities, "the faults of proving", r.injectFleetFaults)
+	}
+	if last := r.UndisputedEpochs + r.AttackedEpochs - 1; last > 0 { // A later epoch's wrong roots need their parent.
+		if _, err := r.waitForClaim(ctx, r.claims[last].Parent); err != nil {
 			return err
 		}
 	}
 	if r.Entry == EntryEarly || r.hasRestart {
 		r.sendFlood(ctx)
+	}
+	if r.hasLateProver() || r.hasRestart {
 		r.startActivity(activities, "the prover's start", r.startProverLate)
 	}
 	if r.Entry == EntrySeal {
@@ -106,6 +111,11 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 		return err
 	}
 	r.deadline = deadline
+	if r.AttacksPending {
+		if err := r.deriveSealTimes(ctx); err != nil {
+			return err
+		}
+	}
 	r.Logger.Info("the correct claim is pending", "deadline", deadline)
 	if r.AttackedEpochs > 1 && r.Entry == EntryLast && time.Until(deadline) < 0 {
 		return errors.New("the first window has ended before all --attacked-epochs were pending; raise the window")

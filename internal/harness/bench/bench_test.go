@@ -2,19 +2,29 @@ package bench
 
 import (
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/harness/testworker"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet/devnettest"
+	"arbiter/internal/platform/cliutil"
 	"arbiter/protocol"
 )
 
-func TestMain(m *testing.M) { devnettest.RunTests(m) }
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == testworker.CommandName {
+		cliutil.Main(&cli.Command{Name: "arbiter-bench", Commands: []*cli.Command{testworker.NewCommand()}})
+		return
+	}
+	devnettest.RunTests(m)
+}
 
 func newScenario(t *testing.T) Scenario {
 	t.Helper()
@@ -30,6 +40,7 @@ func newScenario(t *testing.T) Scenario {
 			ExecutorSlots: 1,
 			ProofCost:     50 * time.Millisecond,
 		},
+		Fleet: Fleet{BenchBinary: os.Args[0]},
 		Depth: 1, Rounds: 1, RootsPerIdentity: 1, Entry: EntryLast,
 	}
 }
@@ -125,6 +136,10 @@ func TestInconsistentScenariosAreRejected(t *testing.T) {
 		"lost host beyond the hosts":  func(s *Scenario) { s.Hosts, s.LoseHost, s.LostHost = 3, true, 4 },
 		"loss without a flood":        func(s *Scenario) { s.Hosts, s.LoseHost, s.HostLossDelay = 3, true, 1 },
 		"epochs without attack":       func(s *Scenario) { s.AttackedEpochs = 2 },
+		"more liars than workers":     func(s *Scenario) { s.Workers, s.LyingWorkers = 1, 2 },
+		"slow workers that compute":   func(s *Scenario) { s.Workers, s.SlowWorkers, s.Slowdown = 1, 1, 2 },
+		"kill of the only executor":   func(s *Scenario) { s.KillScheduler = true },
+		"no epoch left to attack":     func(s *Scenario) { s.Depth, s.UndisputedEpochs = 2, 2 },
 		"repeated leader kill":        func(s *Scenario) { s.Rounds, s.KillLeader = 2, true },
 	} {
 		scenario := newScenario(t)

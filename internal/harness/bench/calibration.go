@@ -24,7 +24,8 @@ const (
 func estimateFloodTime(ctx context.Context, s Scenario) (time.Duration, error) {
 	totalCount := s.countFloodProposals()
 	// The sample has all attackers in one epoch.
-	s.Identities, s.Depth, s.AttackedEpochs = s.Identities*s.AttackedEpochs, s.Depth-s.AttackedEpochs+1, 1
+	s.Identities, s.Depth = s.Identities*s.AttackedEpochs, s.countBranchEpochs()+1
+	s.UndisputedEpochs, s.AttackedEpochs = 0, 1
 	if s.Entry == EntrySerial || s.Entry == EntrySeal || s.FloodLead > 0 {
 		return 0, nil
 	}

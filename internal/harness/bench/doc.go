@@ -19,6 +19,7 @@
 // are spread evenly over the segments, from a random one. With more, they are random. --descendants needs --depth 2.
 //
 // With --attacked-epochs, each of that many epochs has its own --identities, and all enter before the first deadline.
+// --undisputed-epochs precede them. With --late-prover, the provers start after the seal, and --validity has a backlog.
 //
 // The value of --entry decides when the attackers act:
 //
@@ -75,16 +76,33 @@
 // # The time table
 //
 // A run that needs proofs also reports timeTable, for its last round. Package timetable defines its fields. It comes
-// from what each executor serves at /tasks on its metrics port. For a release without that route it has only the delay,
-// the floor and the CPU time. Its times count from the first deadline, or with --validity from the last seal.
+// from what each executor serves at /tasks and /tasks/workers on its metrics port, so it needs no list of workers. For
+// a release without those routes it has only the delay, the floor and the CPU time. Its times count from the first
+// deadline, or with --validity from the last seal.
 //
-//   - floorMs: the least delay that the cost model of --proof-profile permits on all executors' slots. The fewest
-//     proofs that convict every attacker start with the flood, and share the slots equally. It counts no transfer of
-//     data and no lost host. It is not computed for serial attackers, decoys or --unbonded-proof, nor for --validity on
-//     one host.
-//   - proofCpuSeconds: the operating system's CPU time of all executors, from when proving could start until they were
-//     idle. It includes prefetching and the check of the cache. timeTable.cpuSeconds lists the tasks apart.
-//   - originBytes: the data that the rollup nodes have sent to executors since they started.
+//   - floorMs: the least delay that the cost model of --proof-profile permits on all fleetSlots. The fewest proofs that
+//     convict every attacker start with the flood, and share the slots equally. It counts no transfer of data and no
+//     lost host. It is not computed for serial attackers, decoys or --unbonded-proof. For --validity on one host, it
+//     needs --late-prover and no attacker.
+//   - proofCpuSeconds: the operating system's CPU time of all executors and workers, from when proving could start
+//     until they were idle. It includes prefetching and the check of the cache. timeTable.cpuSeconds lists the tasks
+//     apart. A killed worker takes its last second with it.
+//   - originBytes: the data that the rollup nodes have sent since they started.
+//   - workers: all that have run. fleetSlots: the executors' slots, plus the most that the workers had at one time.
+//   - schedulerCores, schedulerPeakRssBytes: of the executor that has used the most CPU time outside its own tasks. The
+//     first is that time, from when proving could start until the last root, as a mean number of cores.
+//
+// # Workers
+//
+// --workers are processes of `arbiter worker`, which have connected before the seal. With --sleeping-workers, or with a
+// fault, they are processes of arbiter-bench that run the same worker around package testworker's proof system.
+//
+// A sleeping worker does each task's real work, and sleeps for the rest of its cost. Such a run measures the scheduler
+// on more slots than the machine has cores, and its report has sleepingWorkers. The sleep counts as CPU time there.
+//
+// The faults of proving happen --fault-delay after an executor first has pending work. --kill-scheduler and the churn
+// use SIGKILL, and no executor restarts. For --late-workers, the report has medianStartToFirstTaskMs and
+// maxStartToFirstTaskMs: process start until the first task had a slot, over the lateWorkersWithTask.
 //
 // # Several hosts
 //
@@ -125,6 +143,9 @@
 // read that found the epoch unsealed. --proof-cost and --proof-profile must repeat the deployment's values. The report
 // has remote, and its proof counts, maxAgentAckMs, and the replicas' and agents' resources are not measured.
 // junkCommitted omits log rejections.
+//
+// With --pending-epochs it attacks the oldest unresolved epochs instead, which a rollup that starts on a kept chain
+// seals at once. It then measures each from its deadline.
 //
 // The time table needs the metrics ports of the executors and the rollup nodes, which init binds to loopback. In
 // their metrics_listen, replace 127.0.0.1 with the host's address on a private network, and keep the port. The table

@@ -35,7 +35,7 @@ func (r *runner) startHosts(ctx context.Context) error {
 	if err := r.cluster.StartServices(ctx, deployment.Services...); err != nil {
 		return err
 	}
-	if err := r.startJunkBeforeSeal(ctx); err != nil {
+	if err := errors.Join(r.startWorkers(ctx), r.startJunkBeforeSeal(ctx)); err != nil {
 		return err
 	}
 	r.Logger.Info("all services are ready")

@@ -50,11 +50,17 @@ const (
 // A zero Window, ProofCost or FloodLead is derived from the size of the attack.
 type Scenario struct {
 	cluster.Options
+	Fleet
 	// Deployment, if set, is the directory of a running deployment that is attacked instead of a new cluster.
 	Deployment    string
 	Depth, Rounds int
 	// AttackedEpochs of 0 is 1. Run raises Depth to it.
 	AttackedEpochs int
+	// UndisputedEpochs precede the attacked ones, and count toward Depth.
+	UndisputedEpochs int
+	// AttacksPending selects the oldest unresolved epochs of Deployment instead of its next ones.
+	AttacksPending bool
+	LateProver     bool
 
 	Identities, RootsPerIdentity        int
 	Entry                               Entry
@@ -88,6 +94,8 @@ func (s *Scenario) Validate() error {
 		config.CheckRange("--segments", s.Segments, 1, protocol.MaxSegmentCount),
 		config.CheckRange("--executor-slots", s.ExecutorSlots, 0, maxCount),
 		s.validateHosts(),
+		s.validateFleet(),
+		s.validateBacklog(),
 		config.CheckRange("--depth", s.Depth, 1, maxCount),
 		config.CheckRange("--attacked-epochs", s.AttackedEpochs, 0, maxCount),
 		config.CheckRange("--blocks-per-epoch", s.BlocksPerEpoch, 0, protocol.MaxBlocksPerEpoch),
@@ -145,7 +153,31 @@ func (s *Scenario) Validate() error {
 	return errors.Join(problems...)
 }
 
+func (s *Scenario) validateBacklog() error {
+	problems := []error{
+		config.CheckRange("--undisputed-epochs", s.UndisputedEpochs, 0, max(0, s.Depth-max(1, s.AttackedEpochs))),
+	}
+	if s.UndisputedEpochs > 0 && (s.Entry == EntrySerial || s.NoProposer || s.RestartAgents) {
+		problems = append(problems,
+			errors.New("--undisputed-epochs conflicts with --entry serial, --no-proposer and --restart-agents"))
+	}
+	if s.LateProver && (s.isSelfSealing() || s.Rounds > 1 || s.NoProposer || s.RestartAgents) {
+		problems = append(problems,
+			errors.New("--late-prover conflicts with --hosts, --rounds, --no-proposer and --restart-agents"))
+	}
+	if s.AttacksPending && !s.isRemote() {
+		problems = append(problems, errors.New("--pending-epochs requires --deployment"))
+	}
+	return errors.Join(problems...)
+}
+
 func (s *Scenario) isRemote() bool { return s.Deployment != "" }
+
+// hasLateProver reports whether the provers start after the seal.
+func (s *Scenario) hasLateProver() bool { return s.LateProver || s.Entry == EntryEarly }
+
+// countBranchEpochs returns the number of epochs after the attacked ones, through which each attacker extends a root.
+func (s *Scenario) countBranchEpochs() int { return s.Depth - s.UndisputedEpochs - s.AttackedEpochs }
 
 // isSelfSealing reports whether the deployment seals the epochs, and not the benchmark.
 func (s *Scenario) isSelfSealing() bool { return s.isRemote() || s.Hosts > 1 }
@@ -161,6 +193,8 @@ func (s *Scenario) validateHosts() error {
 		return errors.New("--lost-host and --host-loss-delay require --lose-host")
 	case s.HostLossDelay > 0 && (s.Entry != EntryLast || s.Identities == 0):
 		return errors.New("--host-loss-delay requires --identities and --entry last")
+	case s.Hosts > 1 && s.Executors+s.RollupNodes > 0:
+		return errors.New("each of --hosts has one executor and one rollup node: omit --executors and --rollup-nodes")
 	case s.ChainCache != "" && s.LiveBlocks == 0:
 		return errors.New("--chain-cache requires --live-blocks")
 	}
@@ -175,7 +209,7 @@ func (s *Scenario) validateHosts() error {
 }
 
 func (s *Scenario) countFloodProposals() int {
-	return s.AttackedEpochs * s.Identities * (s.RootsPerIdentity + s.Depth - s.AttackedEpochs)
+	return s.AttackedEpochs * s.Identities * (s.RootsPerIdentity + s.countBranchEpochs())
 }
 
 // getSubmitLatency is the allowance for one submission to be committed.

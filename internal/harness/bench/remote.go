@@ -31,6 +31,9 @@ func (r *runner) attachCluster(ctx context.Context) (err error) {
 		return err
 	}
 	r.firstEpoch = r.initial.SealedEpoch + 1
+	if r.AttacksPending {
+		r.firstEpoch = r.initial.ResolvedEpoch + 1
+	}
 	return r.selectSealedEpochs(ctx)
 }
 
@@ -67,4 +70,16 @@ func (r *runner) waitForSeals(ctx context.Context) error {
 		}
 		return summary.SealedEpoch >= r.getLastEpoch(), nil
 	})
+}
+
+// deriveSealTimes replaces the times of seals that may precede the run by the start of each correct claim's window.
+func (r *round) deriveSealTimes(ctx context.Context) error {
+	for index, correct := range r.claims {
+		claim, err := r.waitForClaim(ctx, correct.ID)
+		if err != nil {
+			return err
+		}
+		r.sealTimes[index] = r.recorder.estimateLocalTime(claim.DeadlineMs).Add(-r.Window)
+	}
+	return nil
 }

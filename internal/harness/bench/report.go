@@ -25,6 +25,17 @@ type Report struct {
 	OriginBytes     uint64  `json:"originBytes"`
 	LostHost        string  `json:"lostHost,omitzero"`
 
+	SleepingWorkers          bool    `json:"sleepingWorkers,omitzero"`
+	Workers                  int     `json:"workers,omitzero"`
+	FleetSlots               int     `json:"fleetSlots,omitzero"`
+	ReplacedWorkers          int     `json:"replacedWorkers,omitzero"`
+	LateWorkersWithTask      int     `json:"lateWorkersWithTask,omitzero"`
+	MedianStartToFirstTaskMs float64 `json:"medianStartToFirstTaskMs,omitzero"`
+	MaxStartToFirstTaskMs    float64 `json:"maxStartToFirstTaskMs,omitzero"`
+	WorkerPeakRSSBytes       uint64  `json:"workerPeakRssBytes,omitzero"`
+	SchedulerCores           float64 `json:"schedulerCores,omitzero"`
+	SchedulerPeakRSSBytes    uint64  `json:"schedulerPeakRssBytes,omitzero"`
+
 	// IsRemote means that the agents' counters and the resource usage outside TimeTable were not measured.
 	IsRemote      bool    `json:"remote,omitzero"`
 	WindowMs      float64 `json:"windowMs"`

@@ -9,13 +9,14 @@ import (
 
 	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 )
 
 // killAgents sends SIGKILL to the agents and the bridge, after saving the counters that they lose.
 func (r *round) killAgents(ctx context.Context) {
 	r.collectAgentMetrics(ctx)
-	for _, process := range []*devnet.Process{r.cluster.Proposer, r.cluster.Prover, r.cluster.Bridge} {
+	for _, process := range r.cluster.GetProcesses(deployment.Proposer, deployment.Prover, deployment.Bridge) {
 		process.Kill()
 	}
 }
@@ -37,11 +38,8 @@ func (r *round) restartProposerAndBridge(ctx context.Context) error {
 
 // startProverLate times the prover from the start of its process to its first proposal, and to its first job.
 func (r *round) startProverLate(ctx context.Context) error {
-	if err := r.cluster.DepositBond(ctx, r.cluster.Prover.Signer); err != nil {
-		return err
-	}
-	start := time.Now()
-	if err := r.cluster.Prover.Start(); err != nil {
+	start, err := r.startProvers(ctx)
+	if err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -53,7 +51,7 @@ func (r *round) startProverLate(ctx context.Context) error {
 		})
 	}
 	timeMetric(&r.report.ProverColdStartMs, cluster.BackedEpochMetric, float64(r.claims[0].Epoch))
-	if r.Identities > 0 {
+	if r.Identities > 0 && !r.LateProver {
 		timeMetric(&r.report.ProverFirstJobMs, cluster.FaultProofsMetric, 1)
 	}
 	return group.Wait()
@@ -68,7 +66,11 @@ func (r *round) timeFirstProposal(ctx context.Context) {
 
 // collectAgentMetrics adds the counters of the agents' current processes to the report.
 func (r *runner) collectAgentMetrics(ctx context.Context) {
-	agents, err := r.cluster.ReadAgentMetrics(ctx)
+	r.collectMetrics(ctx, r.cluster.GetProcesses(deployment.Proposer, deployment.Prover)...)
+}
+
+func (r *runner) collectMetrics(ctx context.Context, processes ...*devnet.Process) {
+	agents, err := r.cluster.ReadAgentMetrics(ctx, processes)
 	if err != nil {
 		r.violations.Addf("an honest agent does not report its metrics: %v", err)
 	}

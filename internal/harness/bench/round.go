@@ -31,6 +31,10 @@ type round struct {
 	connections  cluster.Connections
 	// moves holds the submissions of each move of the strategy.
 	moves [][]*protocol.Submission
+
+	hasInjectedFaults bool
+	// lateStartTimes has the start of each of --late-workers, by name.
+	lateStartTimes map[string]time.Time
 }
 
 func (r *round) getLastClaim() *agent.Claim { return r.claims[len(r.claims)-1] }

@@ -166,13 +166,13 @@ func (r *runner) startHonestParties(ctx context.Context) error {
 	if !r.NoProposer {
 		services = append(services, deployment.Proposer)
 	}
-	if r.Entry != EntryEarly {
+	if !r.hasLateProver() {
 		services = append(services, deployment.Prover)
 	}
 	if err := r.cluster.StartServices(ctx, services...); err != nil {
 		return err
 	}
-	return errors.Join(r.sequencer.Connect(ctx), r.connectReaders(ctx))
+	return errors.Join(r.startWorkers(ctx), r.sequencer.Connect(ctx), r.connectReaders(ctx))
 }
 
 func (r *runner) measureRounds(ctx context.Context) error {

@@ -37,7 +37,11 @@ func (r *round) reportTimeTable(ctx context.Context) {
 		return
 	}
 	r.collector.PollUntilIdle(ctx)
-	input := timetable.Input{Histories: r.collector.ListHistories()}
+	input := timetable.Input{Histories: timetable.RemoveEarlierWorkers(r.collector.ListHistories(), r.collectionTime)}
+	if r.SleepingWorkers {
+		timetable.CountSleepAsCPUTime(input.Histories)
+	}
+	r.reportFleet(input.Histories)
 	for _, claim := range r.claims {
 		input.RootTimes = append(input.RootTimes, r.deliveries.getDelivery(claim.Epoch).bridgeTime)
 	}
@@ -64,7 +68,11 @@ func (r *round) reportTimeTable(ctx context.Context) {
 	r.report.FloorMs = table.FloorMs
 	r.report.ProofCPUSeconds = table.CPU.Total
 	r.report.OriginBytes = timetable.CountOriginBytes(input.Histories)
-	r.report.ExecutorSlots = fleet.SlotCount
+	r.report.FleetSlots = fleet.SlotCount
+	r.report.ExecutorSlots = timetable.CountSlots(slices.DeleteFunc(input.Histories, func(h timetable.History) bool {
+		return h.IsWorker
+	}))
+	r.report.SchedulerCores, r.report.SchedulerPeakRSSBytes = table.Scheduler.Cores, table.Scheduler.PeakRSSBytes
 }
 
 // isPlainFlood reports whether all wrong roots are sent at one time, and only the provers convict them.
@@ -80,6 +88,8 @@ func (r *round) computeFloor(fleet timetable.Fleet, lead time.Duration) timetabl
 	case r.ProvesValidity && r.Hosts > 1:
 		blockInterval := r.EpochInterval / time.Duration(r.cluster.Domain.BlocksPerEpoch)
 		return fleet.ComputeValidityFloor(r.EpochCount*r.Segments, blockInterval)
+	case r.ProvesValidity && r.hasLateProver() && r.Identities == 0:
+		return fleet.ComputeBacklogFloor(r.EpochCount * r.Segments)
 	case r.ProvesValidity || r.deadline.IsZero() || !r.isPlainFlood():
 		return timetable.Floor{Basis: "not computed for this scenario"}
 	}

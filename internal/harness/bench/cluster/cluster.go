@@ -68,6 +68,8 @@ type Options struct {
 	ProofProfile   cost.Profile
 	ExecutorSlots  int
 	ProvesValidity bool
+	// Executors, Provers and RollupNodes of 0 are the defaults of arbiter init.
+	Executors, Provers, RollupNodes int
 	// Hosts, if above 1, selects the layout of `arbiter init --hosts` on loopback addresses. HostCores, if positive,
 	// confines each host to that many CPUs, counting from CPU 0.
 	Hosts, HostCores int
@@ -241,9 +243,18 @@ func (c *Cluster) KillProcess(process *devnet.Process) {
 	process.Kill()
 }
 
+// KillProcesses is KillProcess for several at once.
+func (c *Cluster) KillProcesses(processes []*devnet.Process) {
+	var group sync.WaitGroup
+	for _, process := range processes {
+		group.Go(func() { c.KillProcess(process) })
+	}
+	group.Wait()
+}
+
 // CheckProcesses returns an error for each process that has exited by itself.
 func (c *Cluster) CheckProcesses() (err error) {
-	for _, process := range c.Processes {
+	for _, process := range slices.Concat(c.Processes, c.Workers) {
 		if _, isKilled := c.killed.Load(process); process.GetPID() != 0 && !process.IsRunning() && !isKilled {
 			err = errors.Join(err, process.DescribeExit())
 		}
@@ -254,6 +265,7 @@ func (c *Cluster) CheckProcesses() (err error) {
 // Close kills the processes and closes the clients.
 func (c *Cluster) Close() {
 	c.cancel()
+	c.KillProcesses(c.Workers)
 	for _, process := range slices.Backward(c.Processes) {
 		process.Kill()
 	}

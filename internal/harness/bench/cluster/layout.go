@@ -44,6 +44,12 @@ func (o *Options) listInitFlags() map[string]any {
 		flags["vanguards"] = config.NewAddressList()
 		flags["executor-slots"] = 1
 	}
+	counts := map[string]int{"executors": o.Executors, "provers": o.Provers, "rollup-nodes": o.RollupNodes}
+	for name, count := range counts {
+		if count > 0 {
+			flags[name] = count
+		}
+	}
 	if o.FallbackWindow > 0 {
 		flags["fallback-window"] = o.FallbackWindow
 	}

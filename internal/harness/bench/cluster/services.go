@@ -24,15 +24,17 @@ const (
 // Seals maps an epoch to its seal.
 type Seals map[protocol.Uint64]protocol.Seal
 
-// StartRollup starts an executor, and a rollup node that produces epochCount epochs at once and seals none.
+// StartRollup starts the executors, and rollup nodes that produce epochCount epochs at once and seal none.
 func (c *Cluster) StartRollup(ctx context.Context, epochCount protocol.Uint64) error {
-	err := editConfig(c.GetProcesses(deployment.Rollup)[0], func(keys map[string]any) {
-		delete(keys, "sequencer")
-		keys["epoch_interval"] = "0s"
-		keys["epoch_limit"] = uint64(epochCount)
-	})
-	if err != nil {
-		return err
+	for _, node := range c.GetProcesses(deployment.Rollup) {
+		err := editConfig(node, func(keys map[string]any) {
+			delete(keys, "sequencer")
+			keys["epoch_interval"] = "0s"
+			keys["epoch_limit"] = uint64(epochCount)
+		})
+		if err != nil {
+			return err
+		}
 	}
 	return c.StartServices(ctx, deployment.Rollup, deployment.Executor)
 }
@@ -119,9 +121,11 @@ type AgentMetrics struct {
 	MaxAck time.Duration
 }
 
-// ReadAgentMetrics scrapes each agent that has been started, unless KillProcess has ended it.
-func (c *Cluster) ReadAgentMetrics(ctx context.Context) (metrics AgentMetrics, failures error) {
-	for _, process := range c.GetProcesses(deployment.Proposer, deployment.Prover) {
+// ReadAgentMetrics scrapes each of agents that has been started, unless KillProcess has ended it.
+func (c *Cluster) ReadAgentMetrics(
+	ctx context.Context, agents []*devnet.Process,
+) (metrics AgentMetrics, failures error) {
+	for _, process := range agents {
 		if _, isKilled := c.killed.Load(process); isKilled || process.GetPID() == 0 {
 			continue
 		}
@@ -157,6 +161,17 @@ func (c *Cluster) ReadExecutorMetrics(ctx context.Context) (slotCount, proofCoun
 		}
 	}
 	return slotCount, proofCount
+}
+
+// FindScheduler returns the first executor that has pending work.
+func (c *Cluster) FindScheduler(ctx context.Context) (*devnet.Process, error) {
+	for _, process := range c.GetProcesses(deployment.Executor) {
+		seconds, err := measure.ReadMetric(ctx, process.GetMetricsURL(), "arbiter_executor_pending_cpu_seconds")
+		if err == nil && seconds > 0 {
+			return process, nil
+		}
+	}
+	return nil, errors.New("no executor has pending work")
 }
 
 // ReadDiskBytes returns the space allocated to the largest data directory of a replica.

@@ -40,7 +40,11 @@ type Sample struct {
 // History is everything that a source has reported. All its times are those of the collector's clock.
 type History struct {
 	Source
+	// IsWorker marks a process that an executor has reported. It has no Address.
+	IsWorker  bool
 	SlotCount int
+	// SleepTime is the result of CountSleepAsCPUTime.
+	SleepTime time.Duration
 	// HasRecords is false for a release without task records, whose samples have only ProcessCPUTime.
 	HasRecords bool
 	Records    []tasklog.Record
@@ -56,6 +60,10 @@ type poller struct {
 	// The times in history.Records are those of the source's clock.
 	history    History
 	addedCount uint64
+	// inbox has the source's clock too. workerActivityTime is when it last showed a worker that was not idle.
+	inbox              tasklog.InboxSnapshot
+	lastWorkerSamples  map[string]tasklog.Sample
+	workerActivityTime time.Time
 	// clockOffset converts the source's times. It comes from the poll with the shortest round trip.
 	clockOffset, minRoundTrip time.Duration
 }
@@ -64,7 +72,10 @@ type poller struct {
 func NewCollector(sources []Source) *Collector {
 	c := new(Collector)
 	for _, source := range sources {
-		c.pollers = append(c.pollers, &poller{history: History{Source: source}, minRoundTrip: pollTimeout})
+		c.pollers = append(c.pollers, &poller{
+			history: History{Source: source}, minRoundTrip: pollTimeout,
+			lastWorkerSamples: map[string]tasklog.Sample{},
+		})
 	}
 	return c
 }
@@ -97,33 +108,35 @@ func (c *Collector) PollUntilIdle(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
 	defer cancel()
 	c.callConcurrently(func(p *poller) {
+		p.mutex.Lock()
+		if len(p.lastWorkerSamples) > 0 { // A worker's last records are on their way.
+			p.workerActivityTime = time.Now()
+		}
+		p.mutex.Unlock()
 		for isIdle := false; !isIdle && service.Sleep(ctx, pollInterval); {
 			isIdle = p.pollSource(ctx)
 		}
 	})
 }
 
-// ListHistories returns the history of each source.
+// ListHistories returns the history of each source, followed by that of each worker.
 func (c *Collector) ListHistories() (histories []History) {
+	workers := workerHistories{}
 	for _, p := range c.pollers {
 		p.mutex.Lock()
 		history := p.history
 		history.Records = slices.Clone(history.Records)
 		for index := range history.Records {
-			record := &history.Records[index]
-			for _, field := range []*time.Time{&record.ReadyAt, &record.StartedAt, &record.DataAt, &record.EndedAt} {
-				if !field.IsZero() {
-					*field = field.Add(p.clockOffset)
-				}
-			}
+			history.Records[index].ShiftTimes(p.clockOffset)
 		}
+		workers.addInbox(&p.inbox, p.clockOffset)
 		p.mutex.Unlock()
 		histories = append(histories, history)
 	}
-	return histories
+	return append(histories, workers.listHistories()...)
 }
 
-// pollSource reports whether the source is unreachable, or has been idle since its last sample.
+// pollSource reports whether the source is unreachable, or has been idle since its last sample, as its workers have.
 func (p *poller) pollSource(ctx context.Context) (isIdle bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -139,7 +152,7 @@ func (p *poller) pollSource(ctx context.Context) (isIdle bool) {
 		isIdle = divideDurations(sample.ProcessCPUTime-last.ProcessCPUTime, sample.Time.Sub(last.Time)) < maxIdleCores
 	}
 	p.history.Samples = append(p.history.Samples, sample)
-	return isIdle
+	return (!p.history.HasRecords || p.readInbox(ctx)) && isIdle
 }
 
 func (p *poller) readMetric(ctx context.Context, name string) (float64, error) {

@@ -73,6 +73,18 @@ func (f Fleet) ComputeValidityFloor(segmentCount int, blockInterval time.Duratio
 	}
 }
 
+// ComputeBacklogFloor returns the floor of proving segmentCount segments whose blocks all exist.
+func (f Fleet) ComputeBacklogFloor(segmentCount int) Floor {
+	cpuTime := time.Duration(segmentCount) * f.Model.Total
+	byWork := cpuTime / time.Duration(f.SlotCount)
+	bySchedule := f.computeShortestProof((f.SlotCount+segmentCount-1)/segmentCount, 0)
+	return Floor{
+		Delay: max(byWork, bySchedule), CPUTime: cpuTime,
+		Basis: fmt.Sprintf("the larger of %s (%d proofs x %s / %d slots) and %s (the shortest proof on its share of "+
+			"the slots)", roundDuration(byWork), segmentCount, f.Model.Total, f.SlotCount, roundDuration(bySchedule)),
+	}
+}
+
 // computeShortestProof returns the time from a segment's last block to the end of its wrap, for the best division into
 // at most maxLeafCount leaves that each have a slot. The blocks arrive blockInterval apart.
 func (f Fleet) computeShortestProof(maxLeafCount int, blockInterval time.Duration) time.Duration {

@@ -7,6 +7,8 @@ import (
 	"arbiter/internal/platform/cliutil"
 )
 
+const maxPrintedMachines = 24
+
 // String returns the three values in seconds.
 func (q Quantiles) String() string {
 	return fmt.Sprintf("%.2f / %.2f / %.2f", q.Half/1000, q.Ninety/1000, q.Last/1000)
@@ -35,6 +37,10 @@ func (t *Table) AddRows(text *cliutil.Table) {
 	text.AddRow("CPU seconds", fmt.Sprintf(
 		"%.1f: %.1f done, %.1f duplicate, %.1f lost, %.1f confirming, %.1f unrecorded; the limit is %.1f",
 		t.CPU.Total, t.CPU.Done, t.CPU.Duplicate, t.CPU.Lost, t.CPU.Confirm, t.CPU.Unrecorded, t.CPU.Floor))
+	if s := t.Scheduler; s.Name != "" {
+		text.AddRow("scheduler", fmt.Sprintf("%s: %.2f cores beside its tasks, at most %s",
+			s.Name, s.Cores, formatSize(s.PeakRSSBytes)))
+	}
 	text.AddRow("rollup nodes send until 90%", formatSize(t.OriginBytes))
 	if len(t.Unmeasured) > 0 {
 		text.AddRow("not measured", strings.Join(t.Unmeasured, ", "))
@@ -49,10 +55,13 @@ func (t *Table) AddRows(text *cliutil.Table) {
 	text.AddRow()
 	text.AddRow("UNTIL 90%", "SLOTS", "OWN CORES", "BUSY CORES", "DISK WAIT", "STOLEN", "SENT", "LOOPBACK",
 		"DISK READ", "DISK WRITTEN")
-	for _, m := range t.Machines {
+	for _, m := range t.Machines[:min(len(t.Machines), maxPrintedMachines)] {
 		text.AddRow(m.Name, m.SlotCount, m.ProcessCores, m.BusyCores, m.DiskWaitCores, m.StolenCores,
 			formatSize(m.SentBytes), formatSize(m.LoopbackBytes), formatSize(m.DiskReadBytes),
 			formatSize(m.DiskWrittenBytes))
+	}
+	if count := len(t.Machines) - maxPrintedMachines; count > 0 {
+		text.AddRow(fmt.Sprintf("%d more in --json", count))
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package timetable says where the time of proving goes. It builds one table from the task records and the operating
-// system's counters of the executors, and computes the floor of the delay from the cost model.
+// system's counters of the executors and workers, and computes the floor of the delay from the cost model.
 package timetable
 
 import (
@@ -51,8 +51,9 @@ type Table struct {
 	Machines    []Machine  `json:"machines"`
 	OriginBytes uint64     `json:"originBytes"`
 	// CriticalPath divides the time until the last root among its causes, the largest first.
-	CriticalPath []Cause  `json:"criticalPath"`
-	CPU          CPUUsage `json:"cpuSeconds"`
+	CriticalPath []Cause   `json:"criticalPath"`
+	CPU          CPUUsage  `json:"cpuSeconds"`
+	Scheduler    Scheduler `json:"scheduler"`
 	// Unmeasured names the sources that the table omits, wholly or in part.
 	Unmeasured []string `json:"unmeasured,omitzero"`
 }
@@ -83,7 +84,7 @@ type SlotShares struct {
 	Idle           float64 `json:"idle"`
 }
 
-// Machine holds the counters of one executor. tasklog.Counters says which cores and interfaces they cover.
+// Machine holds the counters of one executor or worker. tasklog.Counters says which cores and interfaces they cover.
 type Machine struct {
 	Name             string  `json:"name"`
 	SlotCount        int     `json:"slots"`
@@ -97,7 +98,7 @@ type Machine struct {
 	DiskWrittenBytes uint64  `json:"diskWrittenBytes"`
 }
 
-// CPUUsage divides the CPU seconds of all executors, from StartAtMs until they were idle.
+// CPUUsage divides the CPU seconds of all executors and workers, from StartAtMs until they were idle.
 type CPUUsage struct {
 	// Total is the operating system's figure, and the sum of the next five.
 	Total float64 `json:"total"`
@@ -136,6 +137,7 @@ func Build(input Input) *Table {
 		Phases:       listPhases(done, input.ZeroTime),
 		MachinesAtMs: computeOffsetQuantiles(slices.Collect(maps.Values(finishTimes)), input.ZeroTime),
 		CriticalPath: findCriticalPath(done, input.PathStartTime, input.WindowEndTime, lastRootTime),
+		Scheduler:    findScheduler(input.Histories, input.StartTime, lastRootTime),
 	}
 	if remainder := input.WindowEndTime.Sub(input.ZeroTime); remainder > max(input.Floor.Delay, time.Millisecond) {
 		table.FloorMs = measure.ToMilliseconds(remainder)
@@ -152,14 +154,6 @@ func Build(input Input) *Table {
 		table.Slots = divideSlotTime(records, CountSlots(input.Histories), input.StartTime, endTime)
 	}
 	return table
-}
-
-// CountSlots returns the slots of all sources.
-func CountSlots(histories []History) (count int) {
-	for _, history := range histories {
-		count += history.SlotCount
-	}
-	return count
 }
 
 // CountOriginBytes returns the data that the rollup nodes have sent since they started.
@@ -188,6 +182,7 @@ func (t *Table) addHistories(histories []History, start, end time.Time) (cpuTime
 			t.Unmeasured = append(t.Unmeasured, "the tasks of "+history.Name)
 		}
 		cpuTime += max(0, history.Samples[len(history.Samples)-1].ProcessCPUTime-first.ProcessCPUTime)
+		cpuTime += history.SleepTime
 		toCores := func(used time.Duration) float64 {
 			return roundToHundredths(divideDurations(max(0, used), last.Time.Sub(first.Time)))
 		}
