@@ -71,6 +71,7 @@ func TestProversAndExecutorsOfTheSecondReleaseWorkWithThisOne(t *testing.T) {
 			var keys map[string]any
 			require.NoError(t, config.Decode(d.executor.GetConfigPath(), &keys))
 			delete(keys, "proof_system")
+			delete(keys, "worker_listen")
 			require.NoError(t, config.Save(d.executor.GetConfigPath(), "Keys of the second release.", keys))
 			d.GetProcesses(service)[0].Command[0] = oldBinary
 			d.sealEpoch()
