@@ -86,9 +86,14 @@ func (c *Cluster) waitForSeals(
 	if c.L2 != nil {
 		return c.waitForOpGethSeals(ctx, node, chain, lastEpoch)
 	}
+	// One node's safe epoch does not show that a majority has executed it, which GetSeals needs.
 	err := WaitUntil(ctx, func() (bool, error) {
 		safeEpoch, err := node.GetSafeEpoch(ctx)
-		return safeEpoch >= lastEpoch, err
+		if err != nil || safeEpoch < lastEpoch {
+			return false, err
+		}
+		_, err = node.GetSeals(ctx, lastEpoch, 1)
+		return err == nil, nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("wait for epoch %d of the rollup: %w", lastEpoch, err)
