@@ -73,6 +73,7 @@ linters:
             - arbiter/internal/l1
             - arbiter/internal/tournament
             - arbiter/internal/node
+            - arbiter/docs
         consensus:
           files: ["**/internal/node/consensus/**", "!$test"]
           <<: *only-allowed

@@ -19,15 +19,15 @@ type keyParams[Key any] struct{ Key Key }
 
 // newLocalQuery defines a method that has no parameters and needs no read barrier.
 func newLocalQuery[Result any](name string, work admission.Kind, query func(*server) (Result, error)) Method {
-	return newMethod(name, work, 0, func(c *call, _ *noParams) error {
+	return newMethod[Result](name, work, 0, func(c *call, _ *noParams) error {
 		c.answerLocally(cost.Request, func() (any, error) { return query(c.server) })
 		return nil
 	})
 }
 
 // newSummaryQuery defines a linearizable read of the published counters.
-func newSummaryQuery(name string, selectResult func(*protocol.Summary) any) Method {
-	return newMethod(name, admission.KindStatus, 0, func(c *call, _ *noParams) error {
+func newSummaryQuery[Result any](name string, selectResult func(*protocol.Summary) Result) Method {
+	return newMethod[Result](name, admission.KindStatus, 0, func(c *call, _ *noParams) error {
 		c.answerLinearizably(cost.Request, func() (any, error) {
 			summary, _ := c.server.replica.Watch()
 			return selectResult(&summary), nil
@@ -42,7 +42,7 @@ type accessFunc[Source any] func(Replica, func(Source)) error
 func newLookup[Source, Key, Result any](
 	name string, work admission.Kind, access accessFunc[Source], find func(Source, Key) Result,
 ) Method {
-	return newMethod(name, work, 1, func(c *call, params *keyParams[Key]) error {
+	return newMethod[Result](name, work, 1, func(c *call, params *keyParams[Key]) error {
 		answerLookup(c, access, find, params.Key)
 		return nil
 	})
@@ -72,7 +72,7 @@ func newArchiveLookup[Key, Result any](
 func newPage[Source, T any](
 	name string, work admission.Kind, access accessFunc[Source], getPage pageFunc[Source, T],
 ) Method {
-	return newMethod(name, work, 0, func(c *call, params *pageParams) error {
+	return newMethod[protocol.Page[T]](name, work, 0, func(c *call, params *pageParams) error {
 		answerPage(c, *params, newChunkReader(c, access, getPage))
 		return nil
 	})
@@ -92,7 +92,7 @@ func newArchivePage[T any](name string, work admission.Kind, getPage pageFunc[to
 func newCertificateQuery[Key, Result any](
 	name string, query func(context.Context, *server, Key) (Result, error),
 ) Method {
-	return newMethod(name, admission.KindCertificate, 1, func(c *call, params *keyParams[Key]) error {
+	return newMethod[Result](name, admission.KindCertificate, 1, func(c *call, params *keyParams[Key]) error {
 		c.answerLinearizably(lookupCost+cost.Certificate, func() (any, error) {
 			return query(c.session.Context(), c.server, params.Key)
 		})

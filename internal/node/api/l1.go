@@ -28,8 +28,8 @@ func init() {
 		// A relayer reads the signer changes before every root, so they share the root's queue.
 		newLocalQuery("arbiter_getSignerChanges", admission.KindStatus, getSignerChanges),
 		newLocalQuery("arbiter_getL1Status", admission.KindStatus, getL1Status),
-		newMethod("arbiter_getTransitions", admission.KindStatus, 1, getTransitions),
-		newCertificateQuery("arbiter_getPayoutCertificate", getPayoutCertificate),
+		newMethod[[]protocol.Transition]("arbiter_getTransitions", admission.KindStatus, 1, getTransitions),
+		newCertificateQuery("arbiter_getPayoutCertificate", getPayoutCertificate).nameKey("PayoutCount"),
 	)
 }
 

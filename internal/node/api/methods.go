@@ -13,45 +13,46 @@ func init() {
 	type machine = tournament.Machine
 	type archive = tournament.Archive
 	registerMethods(
-		newMethod(submitMethodName, admission.KindSubmission, 1, submitJSON),
+		newMethod[protocol.Result](submitMethodName, admission.KindSubmission, 1, submitJSON),
 
 		newLocalQuery("arbiter_getConfig", admission.KindSetup, (*server).getConfig),
-		newMethod("arbiter_getChallenge", admission.KindSetup, 0, getChallenge).requireWebSocket(),
-		newMethod("arbiter_authenticate", admission.KindCredential, 2, authenticateSession).requireWebSocket(),
+		newMethod[protocol.Hash]("arbiter_getChallenge", admission.KindSetup, 0, getChallenge).requireWebSocket(),
+		newMethod[bool]("arbiter_authenticate", admission.KindCredential, 2, authenticateSession).requireWebSocket(),
 
 		newLocalQuery("arbiter_ping", admission.KindStatus, (*server).answerPing),
 		newLocalQuery("arbiter_getStatus", admission.KindStatus, (*server).getStatus),
-		newMethod("arbiter_getRoot", admission.KindStatus, 1, getRoot),
-		newSummaryQuery("arbiter_getSummary", func(summary *protocol.Summary) any { return summary }),
-		newSummaryQuery("arbiter_getLedger", func(summary *protocol.Summary) any { return summary.Ledger }),
+		newMethod[*protocol.Root]("arbiter_getRoot", admission.KindStatus, 1, getRoot),
+		newSummaryQuery("arbiter_getSummary", func(summary *protocol.Summary) protocol.Summary { return *summary }),
+		newSummaryQuery("arbiter_getLedger", func(summary *protocol.Summary) protocol.Ledger { return summary.Ledger }),
 		newSubscribeMethod("arbiter"),
 		newUnsubscribeMethod("arbiter"),
 		// viem's WebSocket transport subscribes only in this namespace.
 		newSubscribeMethod("eth"),
 		newUnsubscribeMethod("eth"),
 
-		newMethod("arbiter_getRootForBlock", admission.KindLookup, 1, getRootForBlock),
-		newMachineLookup("arbiter_getEpoch", admission.KindLookup, (*machine).GetEpoch),
-		newMachineLookup("arbiter_getClaim", admission.KindLookup, (*machine).GetClaim),
-		newMachineLookup("arbiter_getTournament", admission.KindLookup, (*machine).GetTournament),
-		newMachineLookup("arbiter_getAccount", admission.KindLookup, (*machine).GetAccount),
-		newArchiveLookup("arbiter_getSubmission", admission.KindLookup, archive.GetResult),
+		newMethod[protocol.Epoch]("arbiter_getRootForBlock", admission.KindLookup, 1, getRootForBlock),
+		newMachineLookup("arbiter_getEpoch", admission.KindLookup, (*machine).GetEpoch).nameKey("Epoch"),
+		newMachineLookup("arbiter_getClaim", admission.KindLookup, (*machine).GetClaim).nameKey("ClaimID"),
+		newMachineLookup("arbiter_getTournament", admission.KindLookup, (*machine).GetTournament).nameKey("ParentID"),
+		newMachineLookup("arbiter_getAccount", admission.KindLookup, (*machine).GetAccount).nameKey("Address"),
+		newArchiveLookup("arbiter_getSubmission", admission.KindLookup, archive.GetResult).nameKey("ID"),
 
-		newMethod("arbiter_getRoots", admission.KindDispute, 0, getRoots),
+		newMethod[protocol.Page[protocol.Root]]("arbiter_getRoots", admission.KindDispute, 0, getRoots),
 		newMachinePage("arbiter_getEpochs", admission.KindDispute, (*machine).GetEpochs),
-		newMethod("arbiter_getClaims", admission.KindDispute, 0, getClaims),
-		newMethod("arbiter_getDivergences", admission.KindDispute, 2, getDivergences),
-		newMethod("arbiter_getCheckpoints", admission.KindDispute, 1, getCheckpoints),
+		newMethod[protocol.Page[protocol.Claim]]("arbiter_getClaims", admission.KindDispute, 0, getClaims),
+		newMethod[*[]protocol.Divergence]("arbiter_getDivergences", admission.KindDispute, 2, getDivergences),
+		newMethod[*[]protocol.Hash]("arbiter_getCheckpoints", admission.KindDispute, 1, getCheckpoints).
+			nameKey("ClaimID"),
 
-		newMethod("arbiter_getBackers", admission.KindDispute, 1, getBackers),
+		newMethod[protocol.Page[protocol.Address]]("arbiter_getBackers", admission.KindDispute, 1, getBackers),
 		newMachinePage("arbiter_getTournaments", admission.KindPage, (*machine).GetTournaments),
 		newMachinePage("arbiter_getAccounts", admission.KindPage, (*machine).GetAccounts),
 		newArchivePage("arbiter_getDeposits", admission.KindPage, archive.GetDeposits),
 		newArchivePage("arbiter_getPayouts", admission.KindPage, archive.GetPayouts),
 		newArchivePage("arbiter_getEliminations", admission.KindPage, archive.GetEliminations),
 		newArchivePage("arbiter_getSubmissions", admission.KindPage, archive.GetResults),
-		newArchiveLookup("arbiter_getEvidence", admission.KindPage, archive.GetEvidence),
-		newMethod("arbiter_getEvents", admission.KindPage, 0, getEvents),
+		newArchiveLookup("arbiter_getEvidence", admission.KindPage, archive.GetEvidence).nameKey("EliminationNumber"),
+		newMethod[protocol.Page[protocol.Event]]("arbiter_getEvents", admission.KindPage, 0, getEvents),
 	)
 }
 

@@ -12,8 +12,9 @@ func init() {
 	registerMethods(
 		newArchivePage("arbiter_getGovernance", admission.KindPage, tournament.Archive.GetGovernance),
 		newArchivePage("arbiter_getReleases", admission.KindPage, tournament.Archive.GetReleases),
-		newArchiveLookup("arbiter_getRelease", admission.KindLookup, tournament.Archive.GetRelease),
-		newMethod("arbiter_getPackedReleases", admission.KindDispute, 0, getPackedReleases),
+		newArchiveLookup("arbiter_getRelease", admission.KindLookup, tournament.Archive.GetRelease).
+			nameKey("WithdrawalHash"),
+		newMethod[protocol.PackedReleases]("arbiter_getPackedReleases", admission.KindDispute, 0, getPackedReleases),
 	)
 }
 

@@ -21,7 +21,8 @@ type subscribeParams struct {
 }
 
 func newSubscribeMethod(namespace string) Method {
-	return newMethod(namespace+"_subscribe", admission.KindStatus, 1, func(c *call, params *subscribeParams) error {
+	name := namespace + "_subscribe"
+	return newMethod[string](name, admission.KindStatus, 1, func(c *call, params *subscribeParams) error {
 		created := &subscription{socket: c.exchange.socket, notificationMethod: namespace + "_subscription"}
 		var firstNumber protocol.Uint64
 		scope := admission.ScopeRoots
@@ -66,7 +67,7 @@ func newSubscribeMethod(namespace string) Method {
 }
 
 func newUnsubscribeMethod(namespace string) Method {
-	return newMethod(
+	return newMethod[bool](
 		namespace+"_unsubscribe",
 		admission.KindStatus,
 		1,

@@ -10,8 +10,10 @@ import (
 
 // Method describes a public JSON-RPC method.
 type Method struct {
-	Name           string
-	Params         []Param
+	Name   string
+	Params []Param
+	// Result is the type whose JSON the method returns. A pointer can be null.
+	Result         reflect.Type
 	NeedsWebSocket bool
 	// Work selects the queue in which a call waits.
 	Work admission.Kind
@@ -61,8 +63,10 @@ func ListRoutes() []Route {
 
 // newMethod defines a method whose positional parameters are the exported fields of the struct P. The first
 // requiredCount are required. handle must not block and must cost no more than the decoding did: it schedules the work.
-func newMethod[P any](name string, work admission.Kind, requiredCount int, handle func(*call, *P) error) Method {
-	method := Method{Name: name, Work: work}
+func newMethod[Result, P any](
+	name string, work admission.Kind, requiredCount int, handle func(*call, *P) error,
+) Method {
+	method := Method{Name: name, Result: reflect.TypeFor[Result](), Work: work}
 	for index, field := range reflect.VisibleFields(reflect.TypeFor[P]()) {
 		param := Param{Name: field.Name, Type: field.Type, IsRequired: index < requiredCount}
 		method.Params = append(method.Params, param)
@@ -80,6 +84,12 @@ func newMethod[P any](name string, work admission.Kind, requiredCount int, handl
 		return handle(c, params)
 	}
 	return method
+}
+
+// nameKey names the only parameter of a method that takes keyParams.
+func (m Method) nameKey(name string) Method {
+	m.Params[0].Name = name
+	return m
 }
 
 func (m Method) requireWebSocket() Method {
