@@ -42,6 +42,8 @@ type builder struct {
 	key    *protocol.Signer
 	ticks  <-chan time.Time
 	market market
+	// batcher is the contract that the finalizers call.
+	batcher protocol.Address
 	// transfers precede all other transactions of the next block.
 	transfers []transfer
 	// marketTips has market.tip for each block number.
@@ -207,6 +209,9 @@ func (b *builder) addPendingOfSender(
 			break
 		}
 		draft.addTransaction(transaction)
+		if *transaction.To() == b.batcher { // A real builder also fills the gas that a transaction leaves unused.
+			draft.freeGas += l1.BatcherHeadroom
+		}
 	}
 	return nil
 }

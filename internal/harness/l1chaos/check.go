@@ -48,6 +48,12 @@ type Report struct {
 	FeeRatio float64 `json:"feeRatio"`
 	// GasPerRoot is the most gas of a transaction with one root.
 	GasPerRoot uint64 `json:"gasPerRoot"`
+	// AutomaticWithdrawals is the number that the finalizers had to pay. MaxPaymentBlocks counts the blocks from the
+	// root of one to its payment, except those of an outage.
+	AutomaticWithdrawals int    `json:"automaticWithdrawals"`
+	MaxPaymentBlocks     uint64 `json:"maxPaymentBlocks"`
+	// FinalizerGasPerBlock is the most gas of one finalizer's batches in one block.
+	FinalizerGasPerBlock uint64 `json:"finalizerGasPerBlock"`
 }
 
 func (r *Report) addViolation(format string, arguments ...any) {
@@ -103,15 +109,16 @@ func (r *run) checkPause(ctx context.Context) error {
 	return err
 }
 
-// relayHistory is what the canonical chain has of the relayers' transactions.
+// relayHistory is what the canonical chain has of the relayers' and the finalizers' transactions.
 type relayHistory struct {
 	inclusionBlocks map[protocol.Uint64]uint64
+	paymentBlocks   map[protocol.Hash]uint64
 	// paidWei and referenceWei are the terms of Report.FeeRatio.
 	paidWei, referenceWei float64
 }
 
 func (r *run) checkChain(ctx context.Context) error {
-	history := relayHistory{inclusionBlocks: map[protocol.Uint64]uint64{}}
+	history := relayHistory{inclusionBlocks: map[protocol.Uint64]uint64{}, paymentBlocks: map[protocol.Hash]uint64{}}
 	for number := range r.builder.marketTips {
 		if err := r.readBlock(ctx, number, &history); err != nil {
 			return err
@@ -124,6 +131,12 @@ func (r *run) checkChain(ctx context.Context) error {
 		inclusion := cmp.Or(history.inclusionBlocks[epoch], r.builder.headNumber.Load()+1)
 		report.addRootDelay(epoch, r.resolutionHeads[epoch], inclusion, r.outages)
 	}
+	for _, entry := range r.automatic.payable {
+		delay := countWorkingBlocks(history.inclusionBlocks[entry.epoch], history.paymentBlocks[entry.hash], r.outages)
+		report.MaxPaymentBlocks = max(report.MaxPaymentBlocks, delay)
+	}
+	checkLimit(report, "maxPaymentBlocks", report.MaxPaymentBlocks, maxPaymentBlocks)
+	checkLimit(report, "finalizerGasPerBlock", report.FinalizerGasPerBlock, finalizerGasPerBlock)
 	checkLimit(report, "backlogBlocks", report.BacklogBlocks, maxBacklogBlocks)
 	checkLimit(report, "pauseBlocksAfterFault", report.PauseBlocksAfterFault, maxRootBlocksAfterFault)
 	checkLimit(report, "feeRatio", report.FeeRatio, maxFeeRatio)
@@ -147,6 +160,7 @@ func (r *run) readBlock(ctx context.Context, number uint64, history *relayHistor
 	if err := errors.Join(blockError, receiptsError); err != nil {
 		return err
 	}
+	r.recordFinalizations(block, receipts, history)
 	referencePrice := float64(block.BaseFee().Uint64() + r.builder.marketTips[number])
 	for index, transaction := range block.Transactions() {
 		if !r.isFromRelayer(transaction) {
@@ -173,8 +187,13 @@ func (r *run) readBlock(ctx context.Context, number uint64, history *relayHistor
 
 // isFromRelayer is false for the transfers with which a fault drains a relayer.
 func (r *run) isFromRelayer(transaction *types.Transaction) bool {
-	sender, _ := types.Sender(types.LatestSignerForChainID(transaction.ChainId()), transaction)
+	sender := getSender(transaction)
 	isSender := func(instance *deployment.Instance) bool { return instance.Signer == sender }
 	return slices.ContainsFunc(r.GetInstances(deployment.Relayer), isSender) &&
 		*transaction.To() != r.builder.key.Address()
+}
+
+func getSender(transaction *types.Transaction) protocol.Address {
+	sender, _ := types.Sender(types.LatestSignerForChainID(transaction.ChainId()), transaction) // A block has it.
+	return sender
 }

@@ -22,3 +22,8 @@ func TestOnlyAnOutageThatDelaysARootExcusesIt(t *testing.T) {
 		require.Equal(t, testCase.isViolation, len(report.Violations) > 0, "%+v", testCase)
 	}
 }
+
+func TestPaymentDelayLeavesOutEachBlockOfAnOutageOnce(t *testing.T) {
+	require.EqualValues(t, 10, countWorkingBlocks(10, 20, []blockRange{{5, 10}, {21, 30}}))
+	require.EqualValues(t, 5, countWorkingBlocks(10, 20, []blockRange{{12, 15}, {14, 16}}))
+}

@@ -1,5 +1,6 @@
 // Package l1chaos is `arbiter-bench chaos --l1`. It injects faults into a deployment's L1 while withdrawals and bonds
-// are in flight, and then checks the ETH on L1, the delay of each root and the relayers' fees.
+// are in flight, and then checks the ETH on L1, the delay of each root and of each automatic payment, the
+// relayers' fees and the finalizers' gas.
 package l1chaos
 
 import (
@@ -64,7 +65,9 @@ type run struct {
 	// resolutionHeads[epoch] is L1's head when the epoch's certified root was first served. Only followRoots writes it,
 	// and it is read after that has returned.
 	resolutionHeads map[protocol.Uint64]uint64
-	report          Report
+	// automatic belongs to the workload until that has ended.
+	automatic automaticLoad
+	report    Report
 }
 
 // Run returns an error only if the run could not be completed.
@@ -119,6 +122,7 @@ func (o Options) newDeployment() deployment.Options {
 	options := devnet.DefaultOptions()
 	options.Counts[deployment.Node] = o.ReplicaCount
 	options.Counts[deployment.Relayer] = 2
+	options.Counts[deployment.Finalizer] = 2
 	options.Genesis.BlocksPerEpoch = 20
 	options.Genesis.BlocksPerSegment = 10
 	options.Genesis.Window = config.Duration(time.Second)
@@ -135,6 +139,7 @@ func (r *run) startServices(ctx context.Context) error {
 		editConfigs(r, deployment.Node, func(c *node.Config) { c.L1URL = r.proxyURL }),
 		editConfigs(r, deployment.Monitor, func(c *monitor.Config) { c.L1URL = r.proxyURL }),
 		editConfigs(r, deployment.Relayer, func(c *relayer.Config) { c.L1URL = r.proxyURL }),
+		r.configureFinalizers(),
 	)
 	if err == nil {
 		err = r.Start(ctx, deployment.Node)
@@ -205,6 +210,7 @@ func (r *run) deliverBacklog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.builder.batcher = r.L1.Contracts.BindBatcher().Address
 	for _, process := range r.GetProcesses(deployment.Relayer) {
 		if err := process.Start(); err != nil {
 			return err

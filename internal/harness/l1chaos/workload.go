@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -27,6 +28,9 @@ type workload struct {
 	portalBalance, vaultBalance protocol.Amount
 	// Each list belongs to one goroutine of runUsers.
 	withdrawals, bonds []payment
+	// userMutex guards the nonce of user on the rollup.
+	userMutex sync.Mutex
+	user      *protocol.Signer
 }
 
 type payment struct {
@@ -34,19 +38,24 @@ type payment struct {
 	amount    protocol.Amount
 	// hash is zero for a bond.
 	hash protocol.Hash
+	// epoch is set for a withdrawal of automaticLoad.
+	epoch protocol.Uint64
 }
 
 func newWorkload(ctx context.Context, r *run) (*workload, error) {
 	portalBalance, portalError := r.L1.Contracts.GetPortalBalance(ctx)
 	vault, vaultError := r.L1.Contracts.GetVaultState(ctx)
-	return &workload{run: r, portalBalance: portalBalance, vaultBalance: vault.Balance}, errors.Join(portalError,
-		vaultError)
+	user, userError := r.GetAdminKey(deployment.UserKey).Load()
+	return &workload{run: r, portalBalance: portalBalance, vaultBalance: vault.Balance, user: user},
+		errors.Join(portalError, vaultError, userError)
 }
 
 func (w *workload) runUsers(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { return w.withdrawFromRollup(ctx, rand.New(rand.NewPCG(w.options.Seed, 1))) })
 	group.Go(func() error { return w.cycleBonds(ctx, rand.New(rand.NewPCG(w.options.Seed, 2))) })
+	group.Go(func() error { return w.withdrawAutomatically(ctx, rand.New(rand.NewPCG(w.options.Seed, 3))) })
+	group.Go(func() error { return w.crashFinalizers(ctx, rand.New(rand.NewPCG(w.options.Seed, 4))) })
 	return group.Wait()
 }
 
@@ -55,11 +64,10 @@ func newPayment(random *rand.Rand) payment {
 		amount: protocol.NewAmount(1 + random.Uint64N(params.Ether/1000))}
 }
 
-func (w *workload) withdrawFromRollup(ctx context.Context, random *rand.Rand) error {
-	user, err := w.GetAdminKey(deployment.UserKey).Load()
+func (w *workload) withdrawFromRollup(ctx context.Context, random *rand.Rand) (err error) {
 	for err == nil && !w.isEnding.Load() {
 		entry := newPayment(random)
-		included, startError := w.rollup.StartWithdrawal(ctx, user, entry.recipient.Address(), entry.amount)
+		included, startError := w.startWithdrawal(ctx, entry.recipient.Address(), entry.amount)
 		if startError != nil {
 			return startError
 		}
@@ -144,12 +152,14 @@ func (w *workload) claimBond(ctx context.Context, wallet *l1.Wallet, recipient p
 func (w *workload) checkBalances(ctx context.Context) error {
 	w.report.Withdrawals = len(w.withdrawals)
 	w.report.Bonds = len(w.bonds)
+	w.report.AutomaticWithdrawals = len(w.automatic.payable)
+	w.report.FaultsInjected["finalizer_crash"] = w.automatic.crashCount
 	portal := w.L1.Contracts.Portal.Address
 	balances := map[protocol.Address]protocol.Amount{portal: w.portalBalance, w.Domain.Vault.Address: w.vaultBalance}
-	for _, entry := range w.withdrawals {
+	for _, entry := range slices.Concat(w.withdrawals, w.automatic.payable) {
 		balances[portal] = balances[portal].Sub(entry.amount)
 	}
-	for _, entry := range slices.Concat(w.withdrawals, w.bonds) {
+	for _, entry := range slices.Concat(w.withdrawals, w.automatic.payable, w.bonds) {
 		balances[entry.recipient.Address()] = entry.amount
 	}
 	for address, expected := range balances {
@@ -163,5 +173,5 @@ func (w *workload) checkBalances(ctx context.Context) error {
 	}
 	violations, err := w.L1.Contracts.AuditVault(ctx, w.Client)
 	w.report.Violations = append(w.report.Violations, violations...)
-	return err
+	return errors.Join(err, w.checkUnpaid(ctx))
 }
