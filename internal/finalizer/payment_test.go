@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/finalizer"
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
@@ -122,4 +123,21 @@ func TestWithdrawalSurvivesIfThePortalRunsOutOfEtherAfterTheSimulation(t *testin
 	f.includeCall(f.chain.Owner, donation)
 	f.advanceTime(60)
 	require.Equal(t, 1, f.runUntilPaid([]opstack.Withdrawal{own}, instance))
+}
+
+func TestManyFailingPaymentsStarveNoLaterOne(t *testing.T) {
+	f := startFixture(t, createBatcher)
+	// Each of these uses up a quarter of a simulation's gas, so one plan reaches only 32 of them.
+	burning := f.createTarget("fe")
+	for range 40 {
+		f.addWithdrawal(opstack.NewWithdrawal(burning, usualValue, opstack.SafeGasLimit))
+	}
+	payable := f.addPayments(1)
+	f.relayEpoch()
+	instance := f.newFinalizer(f.keys[0], func(c *finalizer.Config) { c.GasPerBlock = 30_000_000 })
+	for range 4 {
+		require.NoError(t, f.runRounds(instance))
+		f.advanceTime(3600) // Every failed payment is due again.
+	}
+	require.Zero(t, f.runUntilPaid(payable))
 }

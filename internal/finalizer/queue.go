@@ -1,6 +1,7 @@
 package finalizer
 
 import (
+	"cmp"
 	"context"
 	"math/big"
 	"slices"
@@ -105,16 +106,24 @@ func (q *queue) getStage(e *entry) stage {
 	return stagePayable
 }
 
-// listEntries returns the first entries of a stage, by their last known states.
+// listEntries returns the first entries of a stage, by their last known states. Those that have failed come last, the
+// longest waiting first, so that no number of them starves another.
 func (q *queue) listEntries(expected stage, limit int) (selected []*entry) {
+	var failed []*entry
+	getLastFailure := func(e *entry) uint64 { return max(e.retryTime, e.state.FailureTime) }
 	for _, e := range q.entries {
-		if len(selected) == limit {
-			break
-		} else if q.getStage(e) == expected {
+		switch {
+		case len(selected) == limit:
+			return selected
+		case q.getStage(e) != expected:
+		case getLastFailure(e) > 0:
+			failed = append(failed, e)
+		default:
 			selected = append(selected, e)
 		}
 	}
-	return selected
+	slices.SortStableFunc(failed, func(a, b *entry) int { return cmp.Compare(getLastFailure(a), getLastFailure(b)) })
+	return append(selected, failed[:min(len(failed), limit-len(selected))]...)
 }
 
 // findEntries is listEntries for the state after head.
