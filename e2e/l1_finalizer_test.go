@@ -1,25 +1,38 @@
 package e2e
 
 import (
+	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/big"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/bridge/withdrawal"
 	"arbiter/internal/finalizer"
+	"arbiter/internal/harness/withdrawalload"
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
+	"arbiter/internal/ops/devnet/geth"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys/keystest"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
+)
+
+var (
+	finalizerBacklog   = flag.Int("finalizer-backlog", 100, "withdrawals in TestFinalizerPaysABacklog")
+	finalizerGas       = flag.Uint64("finalizer-gas", 10_000_000, "gas_per_block in TestFinalizerPaysABacklog")
+	finalizerBlockTime = flag.Duration("finalizer-block-time", time.Second, "block time in TestFinalizerPaysABacklog")
 )
 
 func (h *l1Harness) waitForL1Balance(address protocol.Address, expectedWei int64) {
@@ -123,4 +136,69 @@ func (h *l1Harness) newServiceProcess(instance *deployment.Instance) *devnet.Pro
 		string(instance.Service), "--config", instance.GetConfigPath())
 	h.Processes = append(h.Processes, process)
 	return process
+}
+
+// It logs the share of the gas budget that the finalizer has used, from its start to its last payment.
+func TestFinalizerPaysABacklog(t *testing.T) {
+	options := newQuickOptions()
+	options.Counts[deployment.Node], options.Counts[deployment.Finalizer] = 1, 1
+	options.Finalizer.GasPerBlock = *finalizerGas
+	options.Rollup.EpochInterval = config.Duration(3 * *finalizerBlockTime)
+	h := startL1Harness(t, options, deployment.Node, deployment.Rollup, deployment.Proposer, deployment.Relayer)
+	load, err := withdrawalload.Run(h.ctx, withdrawalload.Options{
+		URLs: h.GetNetwork().GetRollupURLs(), ChainID: h.Domain.ChainID, Funder: h.user, Count: *finalizerBacklog,
+	})
+	require.NoError(t, err)
+	h.requireSettled(h.getSummary().SealedEpoch + 1)
+	h.waitForL1()
+	expected := map[protocol.Address]int64{}
+	finalBalance := h.getL1Balance(h.contracts.Portal.Address)
+	for _, started := range load {
+		expected[started.Target] += l1.ToWei(started.Value).Int64()
+		finalBalance.Sub(finalBalance, l1.ToWei(started.Value))
+	}
+
+	h.L1.SetSchedule(geth.Schedule{Interval: *finalizerBlockTime, FinalityDepth: 2})
+	var cancel context.CancelFunc
+	h.ctx, cancel = context.WithTimeout(t.Context(), hangTimeout+time.Duration(len(load))**finalizerBlockTime)
+	defer cancel()
+	start, err := h.L1.Client.BlockNumber(h.ctx)
+	require.NoError(t, err)
+	require.NoError(t, h.Start(h.ctx, deployment.Finalizer))
+	require.NoError(t, service.WaitUntil(h.ctx, *finalizerBlockTime/4, func() error {
+		if balance := h.getL1Balance(h.contracts.Portal.Address); balance.Cmp(finalBalance) != 0 {
+			return fmt.Errorf("the portal has %d wei, expected %d", balance, finalBalance)
+		}
+		return nil
+	}))
+	end, err := h.L1.Client.BlockNumber(h.ctx)
+	require.NoError(t, err)
+	for target, wei := range expected {
+		require.Equal(t, wei, h.getL1Balance(target).Int64())
+	}
+
+	var totalGas uint64
+	var emptyBlockCount int
+	for number := start + 1; number <= end; number++ {
+		gas := h.getFinalizerGas(number)
+		require.LessOrEqual(t, gas, *finalizerGas)
+		if totalGas += gas; gas == 0 {
+			emptyBlockCount++
+		}
+	}
+	t.Logf("%d withdrawals to %d targets in %d blocks, of which %d had none: %d gas each, %.1f%% of the budget",
+		len(load), len(expected), end-start, emptyBlockCount, totalGas/uint64(len(load)),
+		float64(100*totalGas)/float64(*finalizerGas*(end-start)))
+}
+
+// getFinalizerGas returns the gas of the batches in a block that have proven or paid something.
+func (h *l1Harness) getFinalizerGas(number uint64) (gas uint64) {
+	receipts, err := h.L1.Client.BlockReceipts(h.ctx, rpc.BlockNumberOrHashWithNumber(rpc.BlockNumber(number)))
+	require.NoError(h.t, err)
+	for _, receipt := range receipts {
+		if len(receipt.Logs) > 0 && receipt.Logs[len(receipt.Logs)-1].Address == h.contracts.Portal.Address {
+			gas += receipt.GasUsed
+		}
+	}
+	return gas
 }
