@@ -1,20 +1,27 @@
-// Package tcpproxy relays TCP connections over a simulated link that can be delayed or blocked.
+// Package tcpproxy relays TCP connections over a simulated link that can be slow, lossy or blocked.
 package tcpproxy
 
 import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
 	chunkSize = 64 << 10
 	// maxQueuedChunks bounds the data in flight in one direction of one connection.
 	maxQueuedChunks = 1024
+	// retransmissionTimeout is the minimum of Linux's TCP.
+	retransmissionTimeout = 200 * time.Millisecond
+	// limitedWriteSize is the number of bytes after which a limited link turns to its next connection.
+	limitedWriteSize = 4 << 10
 )
 
 // Proxy relays each connection to its address to one target. It is safe for concurrent use.
@@ -26,6 +33,9 @@ type Proxy struct {
 	workers  sync.WaitGroup
 	// maxPacketSize is 0 if there is no limit.
 	maxPacketSize atomic.Int64
+	lossPercent   atomic.Int64
+	// limiter is nil if the bandwidth is unlimited.
+	limiter atomic.Pointer[rate.Limiter]
 
 	mutex sync.Mutex
 	// unblocked is nil while the link passes data. Otherwise it closes when the link passes data again.
@@ -70,6 +80,19 @@ func (p *Proxy) Address() string { return p.listener.Addr().String() }
 
 // SetDelay sets the latency of each direction, so the round trip grows by twice the delay.
 func (p *Proxy) SetDelay(delay time.Duration) { p.delay.Store(int64(delay)) }
+
+// SetBandwidth limits the total of all connections and both directions, which get equal shares. 0 removes the limit.
+func (p *Proxy) SetBandwidth(bytesPerSecond int) {
+	var limiter *rate.Limiter
+	if bytesPerSecond != 0 {
+		limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), max(limitedWriteSize, bytesPerSecond/100))
+	}
+	p.limiter.Store(limiter)
+}
+
+// SetLoss makes percent of the transmissions fail, which must be below 100. As in TCP, the data is sent again after a
+// timeout that doubles with each failure, and later data waits for it.
+func (p *Proxy) SetLoss(percent int) { p.lossPercent.Store(int64(percent)) }
 
 // SetBlocked blocks or unblocks both directions. A blocked link is silent: it accepts connections and reports no
 // error. Data sent meanwhile arrives after the link is unblocked, as after TCP retransmission.
@@ -146,7 +169,7 @@ func (p *Proxy) readChunks(ctx context.Context, connection net.Conn, queue chan<
 		// A failed read of a TCP connection returns no data, which is the end marker.
 		length, err := connection.Read(buffer)
 		select {
-		case queue <- chunk{bytes.Clone(buffer[:length]), time.Now().Add(time.Duration(p.delay.Load()))}:
+		case queue <- chunk{bytes.Clone(buffer[:length]), time.Now().Add(p.drawDelay())}:
 		case <-ctx.Done():
 			return
 		}
@@ -154,6 +177,14 @@ func (p *Proxy) readChunks(ctx context.Context, connection net.Conn, queue chan<
 			return
 		}
 	}
+}
+
+func (p *Proxy) drawDelay() time.Duration {
+	delay := time.Duration(p.delay.Load())
+	for timeout := retransmissionTimeout; rand.Int64N(100) < p.lossPercent.Load(); timeout *= 2 {
+		delay += timeout
+	}
+	return delay
 }
 
 func (p *Proxy) writeChunks(ctx context.Context, connection net.Conn, queue <-chan chunk) {
@@ -168,8 +199,25 @@ func (p *Proxy) writeChunks(ctx context.Context, connection net.Conn, queue <-ch
 			<-ctx.Done()
 			return
 		}
-		if _, err := connection.Write(next.data); err != nil {
+		if p.writeData(ctx, connection, next.data) != nil {
 			return
 		}
 	}
+}
+
+func (p *Proxy) writeData(ctx context.Context, connection net.Conn, data []byte) error {
+	for len(data) > 0 {
+		size := len(data)
+		if limiter := p.limiter.Load(); limiter != nil {
+			size = min(size, limitedWriteSize)
+			if err := limiter.WaitN(ctx, size); err != nil {
+				return err
+			}
+		}
+		if _, err := connection.Write(data[:size]); err != nil {
+			return err
+		}
+		data = data[size:]
+	}
+	return nil
 }

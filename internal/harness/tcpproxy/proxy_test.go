@@ -53,6 +53,33 @@ func TestDelayAppliesOncePerDirectionAtAnySize(t *testing.T) {
 	})
 }
 
+func TestBandwidthCoversBothDirections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		proxy, connection := dialInMemory(t)
+		proxy.SetBandwidth(10 * chunkSize)
+		require.InDelta(t, 4, measureRoundTrip(t, connection, 20*chunkSize).Seconds(), 0.02)
+		proxy.SetBandwidth(0)
+		require.Zero(t, measureRoundTrip(t, connection, 20*chunkSize))
+	})
+}
+
+func TestLostDataArrivesAfterARetransmissionTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const exchangeCount = 1000
+		proxy, connection := dialInMemory(t)
+		proxy.SetLoss(30)
+		delayedCount := 0
+		for range exchangeCount {
+			roundTrip := measureRoundTrip(t, connection, 10)
+			require.Zero(t, roundTrip%retransmissionTimeout)
+			if roundTrip != 0 {
+				delayedCount++
+			}
+		}
+		require.InDelta(t, 1-0.7*0.7, float64(delayedCount)/exchangeCount, 0.15)
+	})
+}
+
 func TestBlockedLinkHoldsData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		proxy, connection := dialInMemory(t)

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/node/storage"
@@ -107,27 +106,7 @@ func (d *diskMonitor) updateSyncTimeoutMargin(now time.Duration) {
 // getMajorityLatency returns the highest latency in the fastest majority of the reachable voters.
 func (d *diskMonitor) getMajorityLatency(now time.Duration, get func(*peerapi.Status) time.Duration) time.Duration {
 	members := d.publisher.getState().Members
-	latencies := d.listLatencies(members, now, get)
-	if len(latencies) == 0 {
-		return 0
-	}
-	return latencies[min(members.GetMajority(), len(latencies))-1]
-}
-
-// getSharedLatency returns the highest fsync latency that a majority of all voters reaches now.
-func (d *diskMonitor) getSharedLatency(now time.Duration) time.Duration {
-	members := d.publisher.getState().Members
-	latencies := d.listLatencies(members, now, (*peerapi.Status).GetSyncLatency)
-	if len(latencies) < members.GetMajority() {
-		return 0
-	}
-	return latencies[len(latencies)-members.GetMajority()]
-}
-
-// listLatencies returns the latencies of the reachable voters in ascending order.
-func (d *diskMonitor) listLatencies(
-	members *membership.Record, now time.Duration, get func(*peerapi.Status) time.Duration,
-) (latencies []time.Duration) {
+	var latencies []time.Duration
 	for _, id := range members.VoterIDs {
 		status := d.peers.GetStatus(id)
 		if id == d.id {
@@ -137,8 +116,11 @@ func (d *diskMonitor) listLatencies(
 			latencies = append(latencies, get(status))
 		}
 	}
+	if len(latencies) == 0 {
+		return 0
+	}
 	slices.Sort(latencies)
-	return latencies
+	return latencies[min(members.GetMajority(), len(latencies))-1]
 }
 
 // checkDisk returns an error if the disk keeps the replica from serving.

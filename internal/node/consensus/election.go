@@ -48,9 +48,11 @@ type elector struct {
 	// leaderlessTermCount counts the terms that began since this replica last knew a leader, at leaderKnownAt.
 	leaderlessTermCount int
 	leaderKnownAt       time.Duration
-	// lastLedTerm is the last term whose leader was known.
-	lastLedTerm uint64
+	// lastLedTerm is the last term whose leader was known, and lastOwnTerm the last one that this replica has led.
+	lastLedTerm, lastOwnTerm uint64
 }
+
+func (e *elector) getTickInterval() time.Duration { return e.electionTimeout / electionTicks }
 
 // getRoundTrip returns the round-trip time to the most distant voter.
 func (e *elector) getRoundTrip() time.Duration {
@@ -96,7 +98,7 @@ func (e *elector) tick() {
 }
 
 // forgetLeader starts an election if the peer is the leader. It is called after an election timeout, when the leader
-// steps down, and when its connection closes, as that of a killed process does at once.
+// steps down or is dismissed, and when its connection closes, as that of a killed process does at once.
 func (e *elector) forgetLeader(peerID uint64) {
 	node := e.node
 	if peerID == raft.None || peerID != node.status.Lead {
@@ -143,6 +145,9 @@ func (e *elector) recordLeader() {
 		return
 	}
 	e.lastLedTerm = term
+	if node.isLeader() {
+		e.lastOwnTerm = term
+	}
 	e.silentTickCount = 0
 	e.metrics.LeaderChangeCount.Add(1)
 	if leader := node.getApplied().Members.FindMember(node.status.Lead); leader != nil {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,6 +104,8 @@ type testNode struct {
 	wrapDisk func(vfs.FS) vfs.FS
 	// checksCallers makes the server of the next start apply CheckCertificate.
 	checksCallers bool
+	// reportsEarlierRelease makes the node's status deny that it answers probes.
+	reportsEarlierRelease atomic.Bool
 	// socket keeps the address while the host is stopped.
 	socket *memnet.Socket
 	stop   func()
@@ -191,7 +194,13 @@ func (n *testNode) start() {
 	if n.checksCallers {
 		server.SetCertificateCheck(n.CheckCertificate)
 	}
-	peerapi.Register(server, pki.RoleReplica, n.GetPeerHandlers())
+	handlers := n.GetPeerHandlers()
+	handlers.AnswerPing = func(name string, caller peerapi.Status) (peerapi.Status, error) {
+		status, err := n.service.answerPing(name, caller)
+		status.AnswersProbes = status.AnswersProbes && !n.reportsEarlierRelease.Load()
+		return status, err
+	}
+	peerapi.Register(server, pki.RoleReplica, handlers)
 	listener := n.socket.Listen()
 	serve := func(ctx context.Context) error {
 		return server.Serve(ctx, listener, n.identity.NewServerConfig(pki.RoleReplica))

@@ -64,14 +64,15 @@ func newLoop(n *Incarnation) (*loop, error) {
 	handshake := n.router.sender.Handshake
 	l.evidence = evidenceIssuer{dependencies: d, clusterID: handshake.ClusterID, boot: handshake.Start.Boot}
 	l.leadership = &leadership{node: node, peers: d.peers, checkReady: n.checkReady}
-	l.slowLeader = &slowLeaderDetector{
-		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
-		electionTimeout: d.options.ElectionTimeout,
-	}
 	l.elector = &elector{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
 		electionTimeout: d.options.ElectionTimeout, view: n.view, canCampaign: d.options.CanCampaign,
 		leaderKnownAt: node.now, // Voters that start together need the precedence of ignorePreVote too.
+	}
+	l.slowLeader = &slowLeaderDetector{
+		node: node, prober: &prober{node: node}, elector: l.elector, pending: n.pending, peers: d.peers,
+		metrics: d.metrics, logger: d.options.Logger, checkServing: n.checkServing,
+		tickedAt: node.now, complainedAt: map[uint64]time.Duration{},
 	}
 	l.forks = &forkFilter{
 		node: node, initialCommitIndex: n.initialCommitIndex, falseAcks: map[uint64]storage.Position{},
@@ -95,7 +96,7 @@ func (l *loop) run(ctx context.Context) error {
 
 func (l *loop) runIterations(ctx context.Context) {
 	node := l.node
-	tickInterval := l.elector.electionTimeout / electionTicks
+	tickInterval := l.elector.getTickInterval()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var tickAt time.Duration
@@ -136,6 +137,8 @@ func (l *loop) step(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case l.failure != nil, l.dropsPeerMessages && !l.isReleasedBySync(message):
 		return
+	case l.slowLeader.handleMessage(message):
+		return
 	case l.forks.isFromForkedLeader(message), l.forks.isFalseAck(message, l.highestIndex):
 		return
 	case kind == raftpb.MsgProp:
@@ -147,8 +150,6 @@ func (l *loop) step(message *raftpb.Message) {
 		l.elector.forgetLeader(message.GetFrom())
 		return
 	case l.isSenderRefused(message):
-		return
-	case kind == raftpb.MsgTimeoutNow && !l.slowLeader.acceptTransfer(message):
 		return
 	case kind == raftpb.MsgPreVote && l.elector.ignorePreVote(message):
 		return
@@ -204,7 +205,10 @@ func (l *loop) tick() {
 	} else if !l.dropsPeerMessages {
 		l.elector.tick()
 	}
-	l.slowLeader.tick(new(l.node.raw.BasicStatus()), diskErr)
+	l.slowLeader.tick()
+	if isLeader && (diskErr != nil || l.slowLeader.isStalledBesideEarlierRelease()) {
+		l.slowLeader.transferToBestVoter()
+	}
 	l.earlyCommit.isDistant = l.elector.getRoundTrip() >= earlyCommitRoundTrip
 	l.store.RetainEntriesAfter(l.peers.GetNeededIndex())
 	l.barriers.expire(now)
@@ -266,22 +270,13 @@ func (l *loop) dispatchReady() {
 }
 
 func (l *loop) dispatchMessage(message *raftpb.Message) {
-	router := l.node.router
 	switch message.GetType() {
-	case raftpb.MsgStorageAppend:
-		router.appends.push(message)
-		return
-	case raftpb.MsgStorageApply:
-		router.commits.push(message)
-		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		setDurableIndex(message, l.node)
 		l.evidence.attachEvidence(message)
 	case raftpb.MsgReadIndexResp:
 		request := message.GetEntries()[0].GetData()
 		message.Index = new(l.earlyCommit.raiseReadIndex(message.GetTo(), request, message.GetIndex()))
-	case raftpb.MsgTimeoutNow:
-		l.slowLeader.describeTransfer(message)
 	case raftpb.MsgSnap:
 		// The message carries no state: the follower downloads that itself.
 		l.node.raw.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
@@ -289,5 +284,5 @@ func (l *loop) dispatchMessage(message *raftpb.Message) {
 	if carriesUptime(message) {
 		message.RejectHint = new(uint64(l.node.getUptime()))
 	}
-	router.sendMessages(message)
+	l.node.router.sendMessages(message)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
-	"errors"
 	"io"
 
 	"go.etcd.io/raft/v3"
@@ -49,7 +48,7 @@ func (s *peerService) getStatus() peerapi.Status {
 	status := peerapi.Status{
 		MaxRuleVersion: d.options.MaxRuleVersion, GovernorsHash: d.options.GovernorsHash,
 		LastSync: d.disk.syncs.getLast(), RunningSync: d.disk.syncs.getRunning(d.getUptime()),
-		NeededIndex: s.supervisor.neededIndex.Load(),
+		NeededIndex: s.supervisor.neededIndex.Load(), AnswersProbes: true,
 	}
 	current, err := s.supervisor.getIncarnation()
 	if err != nil {
@@ -65,10 +64,6 @@ func (s *peerService) getStatus() peerapi.Status {
 	}
 	_, err = s.supervisor.getReadyIncarnation()
 	status.IsReady = err == nil
-	// A slow leader keeps every voter from being ready.
-	if (status.IsReady || errors.Is(err, ErrNoQuorum)) && applied.Members.IsVoter(d.id) {
-		status.MajorityRoundTrip = d.peers.GetMajorityRoundTrip(applied.Members, current.GetLeaderID())
-	}
 	if status.IsReady {
 		s.supervisor.neededIndex.CompareAndSwap(status.NeededIndex, 0)
 	}

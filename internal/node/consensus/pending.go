@@ -105,6 +105,14 @@ func (p *pendingEntries) commit(
 	return WaitForResult(ctx, result)
 }
 
+// proposeEmptyEntry proposes one entry without commands, and ignores its result. Only the Raft loop calls it.
+func (p *pendingEntries) proposeEmptyEntry() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastID.Sequence++
+	p.add(raftpb.EntryNormal, encodeEntry(p.lastID, nil), func(any, error) {})
+}
+
 // WaitForResult returns the result of a proposal, or an unknown outcome once ctx ends.
 func WaitForResult(ctx context.Context, result <-chan error) error {
 	select {

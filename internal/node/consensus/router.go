@@ -31,12 +31,17 @@ func newRouter(
 	return r
 }
 
-// sendMessages takes ownership of messages, which can be addressed to this replica.
+// sendMessages takes ownership of messages, which can be addressed to this replica, its log writer or its applier.
 func (r *router) sendMessages(messages ...*raftpb.Message) {
 	for _, message := range messages {
-		if message.GetTo() == r.id {
+		switch {
+		case message.GetType() == raftpb.MsgStorageAppend:
+			r.appends.push(message)
+		case message.GetType() == raftpb.MsgStorageApply:
+			r.commits.push(message)
+		case message.GetTo() == r.id:
 			r.receiveMessage(message)
-		} else {
+		default:
 			r.peers.Send(r.sender, message)
 		}
 	}

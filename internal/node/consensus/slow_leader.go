@@ -3,6 +3,7 @@ package consensus
 import (
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,252 +14,232 @@ import (
 	"arbiter/internal/node/consensus/peers"
 )
 
-// A leader adds up the time for which its work waits for its disk, or for its links, much longer than it would on
-// another voter. Once either sum reaches its limit, that voter gets the leadership. See journal/slow-leader.md.
+// Each follower adds up the time for which the leader answers its probes much more slowly than a majority without the
+// leader does. At delayLimit it complains to the other voters. Once a majority complains, they all treat the leader as
+// silent, and elect another. The leader takes no part in this. See journal/slow-leader.md.
 
 const (
-	// diskDelayLimit leaves time for a transfer before log time, which follows the leader's own applied entries, is
-	// stopped by MaxTimeLead. The limit for the links is the election timeout.
-	diskDelayLimit = MaxTimeLead / 2
-	// A latency is much slower than another if it exceeds slownessFactor times that one plus the resource's tolerance.
-	// linkTolerance lets any voter lead in a group that is up to 80 ms apart.
-	slownessFactor = 4
-	diskTolerance  = 25 * time.Millisecond
-	linkTolerance  = 100 * time.Millisecond
-	// A sum of delays falls by one second in each delayDrainFactor seconds without a delay.
-	delayDrainFactor = 5
-	// Each transfer multiplies the limits by 1 << transferBackoffShift, up to maxTransferCount times, until
-	// slowLeaderDetector.healthyDuration reaches backoffResetTime.
-	transferBackoffShift = 3
-	maxTransferCount     = 3
-	backoffResetTime     = 5 * time.Second
-	// slowLeaderDetector.sharedSync is at most diskDelayLimit, so it exceeds slowSharedSync for at most two half-lives.
-	sharedSyncHalfLife = 20 * time.Second
-	slowSharedSync     = diskDelayLimit / 4
+	// delayLimit leaves time for a probe and an election before MaxTimeLead stops log time.
+	delayLimit = 400 * time.Millisecond
+	// A latency is much higher than another if it exceeds slownessFactor times that one plus latencyTolerance, which
+	// lets any voter lead in a group that is up to 80 ms apart.
+	slownessFactor   = 4
+	latencyTolerance = 100 * time.Millisecond
+	// The sum of the delays falls by one second in each delayDrainFactor seconds without a delay.
+	delayDrainFactor = 10
+	// A complaint is repeated at each tick, and counts for complaintTicks.
+	complaintTicks = 4
+	// A successor has done better once it has had under half of its predecessor's latency for improvementDuration.
+	improvementDuration = 500 * time.Millisecond
 )
 
-// resource is a cause of delays.
-type resource struct {
-	name      string
-	tolerance time.Duration
-	// getLatency returns a voter's latency, which is 0 if it is unknown, and whether that voter could lead.
-	getLatency func(*peerapi.Status) (latency time.Duration, canLead bool)
+func isMuchSlower(latency, reference time.Duration) bool {
+	return latency > slownessFactor*reference+latencyTolerance
 }
 
-var (
-	diskResource = resource{"disk", diskTolerance, func(status *peerapi.Status) (time.Duration, bool) {
-		return status.GetSyncLatency(), status.IsReady
-	}}
-	// Faster links gain nothing on a voter whose disk takes as long.
-	linkResource = resource{"network", linkTolerance, func(status *peerapi.Status) (time.Duration, bool) {
-		return status.MajorityRoundTrip + status.GetSyncLatency(), status.MajorityRoundTrip != 0
-	}}
-)
-
-func (r resource) isMuchSlower(latency, reference time.Duration) bool {
-	return latency > slownessFactor*reference+r.tolerance
+// dismissal is a majority's decision to replace the leader of term.
+type dismissal struct {
+	term uint64
+	// latency is that of the leader. It is reset to 0 once a successor has done better.
+	latency time.Duration
+	// isRepeated means that the leader had not done better than a dismissed predecessor. The slowness then follows the
+	// role, as when replication saturates every voter's link, so further leaders may have twice the latency.
+	isRepeated bool
 }
 
-// delaySum is a leaky bucket of the time for which a resource was much slower than another voter's.
-type delaySum struct {
-	total     time.Duration
-	isDelayed bool
-}
+type latencySample struct{ at, latency time.Duration }
 
-// addSample accounts for the interval since the last sample. A delay that has just begun counts with its whole latency.
-func (s *delaySum) addSample(isDelayed bool, latency, interval, limit time.Duration) (hasReachedLimit bool) {
-	switch {
-	case !isDelayed:
-		s.total = max(0, s.total-interval/delayDrainFactor)
-	case s.isDelayed:
-		s.total = min(limit, s.total+interval)
-	default:
-		s.total = min(limit, s.total+latency)
-	}
-	s.isDelayed = isDelayed
-	return s.total == limit
-}
-
-// slowLeaderDetector is the part of the Raft loop that gives the leadership away.
+// slowLeaderDetector is the part of the Raft loop that replaces a slow leader.
 type slowLeaderDetector struct {
-	node            *raftNode
-	peers           *peers.Set
-	disk            *diskMonitor
-	metrics         *Metrics
-	logger          *slog.Logger
-	electionTimeout time.Duration
+	node    *raftNode
+	prober  *prober
+	elector *elector
+	pending *pendingEntries
+	peers   *peers.Set
+	metrics *Metrics
+	logger  *slog.Logger
+	// checkServing is Incarnation.checkServing.
+	checkServing func() error
 
-	// sharedSync is the decaying peak of the fsync latency that a majority of the voters had at the same time. Another
-	// voter's fast fsync says little while it is high.
-	sharedSync time.Duration
-	// transferCount is the number of recent transfers from slow leaders. Each successor inherits it.
-	transferCount uint64
-	// healthyDuration is the time without slowness since the last transfer, less delayDrainFactor times that with.
-	healthyDuration time.Duration
+	// references holds the recent latencies of the majority without the leader.
+	references []latencySample
+	// tickedAt is the time of the last tick.
+	tickedAt time.Duration
+	// delay is the sum for the leader of term. It covers the time up to countedUntil.
+	term                uint64
+	delay, countedUntil time.Duration
+	// complainedAt maps a voter's ID to the arrival of its last complaint about the leader of term.
+	complainedAt map[uint64]time.Duration
 
-	// The fields below are zero unless this member leads.
-	diskDelay, linkDelay delaySum
-	// transfer is zero unless the running transfer is one that this detector has started.
-	transfer slowLeaderTransfer
+	last dismissal
+	// ignoresUntil is when this member follows the leader of last.term again, unless another has been elected.
+	ignoresUntil time.Duration
+	// unimprovedAt is the last time at which no leader had under half of last.latency.
+	unimprovedAt time.Duration
 }
 
-type slowLeaderTransfer struct {
-	// count is the successor's transferCount.
-	count uint64
-	// roundTrip is the leader's round trip to a majority if that is the cause, and otherwise 0.
-	roundTrip time.Duration
-}
-
-// tick runs on every member. diskErr is the result of diskMonitor.checkDisk.
-func (d *slowLeaderDetector) tick(status *raft.BasicStatus, diskErr error) {
-	interval := d.electionTimeout / electionTicks
-	decayed := time.Duration(float64(d.sharedSync) * math.Exp2(-float64(interval)/float64(sharedSyncHalfLife)))
-	d.sharedSync = max(decayed, min(d.disk.getSharedLatency(d.node.now), diskDelayLimit))
-	if status.LeadTransferee != raft.None {
+func (d *slowLeaderDetector) tick() {
+	node := d.node
+	members, status := node.getApplied().Members, node.raw.BasicStatus()
+	interval := node.now - d.tickedAt
+	d.tickedAt = node.now
+	if !members.IsVoter(node.id) || len(members.VoterIDs) == 1 {
 		return
 	}
-	d.transfer = slowLeaderTransfer{}
-	isSlow := d.sharedSync > slowSharedSync
+	d.prober.sendProbesIfDue(members.VoterIDs)
+	latency := d.prober.getLatency(status.Lead)
+	current, hasAlternative := d.prober.getMajorityLatency(members.GetMajority(), status.Lead)
+	// A late tick shows that this process was not running, which can be all that has delayed an answer.
+	reference := d.addReference(max(current, interval-d.elector.getTickInterval()), latency)
+	if status.GetTerm() != d.term || status.Lead == raft.None || status.Lead == node.id {
+		d.term, d.delay, d.countedUntil, d.unimprovedAt = status.GetTerm(), 0, node.now, node.now
+		clear(d.complainedAt)
+		return
+	}
+	d.forgetDismissalIfImproved(latency)
+	isTolerated := d.last.isRepeated && latency <= 2*d.last.latency+latencyTolerance
+	canReplace := hasAlternative && !d.isEarlierRelease(status.Lead) && d.checkServing() == nil
 	switch {
-	case status.RaftState != raft.StateLeader:
-		d.clearDelays()
-		if isSlow { // An election on slow disks can have another winner than the chosen successor.
-			d.transferCount = max(d.transferCount, 1)
+	case !canReplace, isTolerated, isMuchSlower(reference, latency):
+		d.delay = 0
+	case !isMuchSlower(latency, reference):
+		d.delay = max(0, d.delay-interval/delayDrainFactor)
+	case d.addDelay(latency):
+		d.complain(latency)
+	}
+	if canReplace && !isTolerated && d.delay < delayLimit && isMuchSlower(latency, current) {
+		// Idle disks answer probes at once. The entry makes the followers show that theirs are faster.
+		d.pending.proposeEmptyEntry()
+	}
+}
+
+// addReference returns the highest reference while the leader's probe has waited, but for at least delayLimit and at
+// most twice that. A majority that is fast only at times, as on a shared disk, is no alternative.
+func (d *slowLeaderDetector) addReference(latency, leaderLatency time.Duration) (highest time.Duration) {
+	now, maxAge := d.node.now, min(max(leaderLatency, delayLimit), 2*delayLimit)
+	isExpired := func(sample latencySample) bool { return now-sample.at > maxAge }
+	d.references = append(slices.DeleteFunc(d.references, isExpired), latencySample{now, latency})
+	for _, sample := range d.references {
+		highest = max(highest, sample.latency)
+	}
+	return highest
+}
+
+// addDelay counts the part of latency that has not been counted yet, and reports whether the sum is at its limit.
+func (d *slowLeaderDetector) addDelay(latency time.Duration) bool {
+	now, timeout := d.node.now, max(delayLimit, d.elector.electionTimeout)
+	d.delay = min(d.delay+min(latency, now-d.countedUntil), timeout)
+	d.countedUntil = now
+	// The election timeout remains the limit for a leader that sends nothing.
+	return d.delay == timeout || (d.delay >= delayLimit && d.elector.silentTickCount <= 2*heartbeatTicks)
+}
+
+func (d *slowLeaderDetector) forgetDismissalIfImproved(latency time.Duration) {
+	if 2*latency >= d.last.latency {
+		d.unimprovedAt = d.node.now
+	} else if d.node.now-d.unimprovedAt >= improvementDuration {
+		d.last = dismissal{term: d.last.term}
+	}
+}
+
+// complain dismisses the leader if a majority complains.
+func (d *slowLeaderDetector) complain(latency time.Duration) {
+	node := d.node
+	members := node.getApplied().Members
+	d.complainedAt[node.id] = node.now
+	complaintCount := 0
+	for _, id := range members.VoterIDs {
+		if at, exists := d.complainedAt[id]; exists && node.now-at <= complaintTicks*d.elector.getTickInterval() {
+			complaintCount++
 		}
-	case diskErr != nil:
-		d.transferToBestVoter(diskResource)
+	}
+	kind := peerapi.MsgComplaint
+	if complaintCount >= members.GetMajority() {
+		kind = peerapi.MsgDismissal
+	}
+	for _, id := range members.VoterIDs {
+		if kind == peerapi.MsgDismissal || id != node.id {
+			node.router.sendMessages(&raftpb.Message{
+				Type: &kind, From: &node.id, To: &id,
+				LogTerm: new(d.term), Index: new(uint64(latency)), Reject: new(d.last.latency != 0),
+			})
+		}
+	}
+}
+
+// handleMessage reports whether the message is consumed: one about slow leaders, or one from a dismissed leader.
+func (d *slowLeaderDetector) handleMessage(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case peerapi.MsgProbe:
+		d.prober.answerProbe(message)
+	case peerapi.MsgProbeResp:
+		d.prober.recordAnswer(message)
+	case peerapi.MsgComplaint:
+		if message.GetLogTerm() == d.term {
+			d.complainedAt[message.GetFrom()] = d.node.now
+		}
+	case peerapi.MsgDismissal:
+		d.dismissLeader(dismissal{message.GetLogTerm(), time.Duration(message.GetIndex()), message.GetReject()})
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		return message.GetTerm() == d.last.term && d.node.now < d.ignoresUntil
 	default:
-		isSlow = d.checkDisk(interval) || isSlow
-		if d.transfer.count == 0 {
-			isSlow = d.checkLinks(interval) || isSlow
-		}
-	}
-	d.updateBackoff(isSlow, interval)
-}
-
-func (d *slowLeaderDetector) clearDelays() { d.diskDelay, d.linkDelay = delaySum{}, delaySum{} }
-
-func (d *slowLeaderDetector) setTransferCount(count uint64) {
-	d.transferCount, d.healthyDuration = min(count, maxTransferCount), 0
-}
-
-func applyBackoff(limit time.Duration, transferCount uint64) time.Duration {
-	return limit << (transferBackoffShift * transferCount)
-}
-
-func (d *slowLeaderDetector) updateBackoff(isSlow bool, interval time.Duration) {
-	if isSlow {
-		d.healthyDuration = max(0, d.healthyDuration-delayDrainFactor*interval)
-	} else if d.healthyDuration += interval; d.healthyDuration >= backoffResetTime {
-		d.setTransferCount(0)
-	}
-}
-
-// checkDisk reports whether the running fsync is much slower than those of another voter.
-func (d *slowLeaderDetector) checkDisk(interval time.Duration) bool {
-	running, fastest := d.disk.syncs.getRunning(d.node.now), d.getFastestLatency(diskResource)
-	isSlow := fastest != 0 && diskResource.isMuchSlower(running, fastest)
-	isDelayed := isSlow && diskResource.isMuchSlower(running, d.sharedSync)
-	limit := applyBackoff(diskDelayLimit, d.transferCount)
-	hasReachedLimit := d.diskDelay.addSample(isDelayed, running, interval, limit)
-	// A stall stops log time, so it is exempt from the backoff, unless a majority of the disks has been slow too.
-	isStalled := isSlow && running >= diskDelayLimit
-	if hasReachedLimit || (isStalled && (d.transferCount == 0 || d.sharedSync <= slowSharedSync)) {
-		d.transferFromSlowLeader(diskResource, running, fastest)
-	}
-	return isSlow
-}
-
-// checkLinks reports whether the round trip to a majority is much longer than that of another voter.
-func (d *slowLeaderDetector) checkLinks(interval time.Duration) bool {
-	roundTrip := d.peers.GetMajorityRoundTrip(d.node.getApplied().Members, raft.None)
-	fastest := d.getFastestLatency(linkResource)
-	isDelayed := fastest != 0 && linkResource.isMuchSlower(roundTrip, fastest)
-	transferCount := d.transferCount
-	if roundTrip > d.electionTimeout { // Such a leader hardly serves, so a needless transfer costs little.
-		transferCount = min(transferCount, 1)
-	}
-	if !d.linkDelay.addSample(isDelayed, roundTrip, interval, applyBackoff(d.electionTimeout, transferCount)) {
-		return isDelayed
-	}
-	successorID := d.transferFromSlowLeader(linkResource, roundTrip, fastest)
-	d.transfer.roundTrip = roundTrip
-	// Raft waits for the successor to acknowledge the last entry, but for no longer than an election timeout. If the
-	// successor lacks that entry, its campaign still ends the term.
-	if successorID != raft.None && roundTrip >= d.electionTimeout/2 {
-		message := &raftpb.Message{
-			Type: raftpb.MsgTimeoutNow.Enum(), From: &d.node.id, To: &successorID,
-			Term: new(d.node.raw.BasicStatus().GetTerm()),
-		}
-		d.describeTransfer(message)
-		d.node.router.sendMessages(message)
+		return false
 	}
 	return true
 }
 
-func (d *slowLeaderDetector) transferFromSlowLeader(cause resource, own, fastest time.Duration) (successorID uint64) {
-	d.clearDelays()
-	d.setTransferCount(d.transferCount + 1)
-	d.transfer = slowLeaderTransfer{count: d.transferCount}
-	d.metrics.SlowLeaderTransferCount.Add(1)
-	d.logger.Warn("transferring the leadership to a much faster voter",
-		"resource", cause.name, "own_latency", own, "fastest_latency", fastest)
-	return d.transferToBestVoter(cause)
-}
-
-// describeTransfer puts the running slowLeaderTransfer into two fields that Raft ignores in a MsgTimeoutNow.
-func (d *slowLeaderDetector) describeTransfer(timeoutNow *raftpb.Message) {
-	timeoutNow.RejectHint, timeoutNow.Index = new(d.transfer.count), new(uint64(d.transfer.roundTrip))
-}
-
-// acceptTransfer reports whether this member is to campaign. The status by which the leader chose it has crossed the
-// slow link, and can predate a fault that affects every link.
-func (d *slowLeaderDetector) acceptTransfer(timeoutNow *raftpb.Message) bool {
-	if leaderRoundTrip := time.Duration(timeoutNow.GetIndex()); leaderRoundTrip != 0 {
-		own := d.peers.GetMajorityRoundTrip(d.node.getApplied().Members, timeoutNow.GetFrom())
-		if own == 0 || !linkResource.isMuchSlower(leaderRoundTrip, own) {
-			return false
+func (d *slowLeaderDetector) dismissLeader(decided dismissal) {
+	node := d.node
+	if decided.term < d.last.term || (decided.term == d.last.term && node.now < d.ignoresUntil) {
+		return
+	}
+	if decided.term == d.elector.lastOwnTerm && decided.term != d.last.term {
+		d.metrics.SlowLeaderTransferCount.Add(1)
+		d.logger.Warn("a majority replaces this leader, because it is much slower", "latency", decided.latency)
+	}
+	d.last, d.ignoresUntil, d.unimprovedAt = decided, node.now+d.elector.electionTimeout, node.now
+	if status := node.raw.BasicStatus(); status.GetTerm() == decided.term && status.Lead != node.id {
+		d.elector.forgetLeader(status.Lead)
+		if d.delay == 0 { // This member is not among the fast ones.
+			d.elector.postponeCampaign(d.elector.electionTimeout / 2)
 		}
 	}
-	d.setTransferCount(max(d.transferCount, timeoutNow.GetRejectHint()))
-	return true
 }
 
-// getFastestLatency returns the lowest known latency of another voter that could lead, or 0.
-func (d *slowLeaderDetector) getFastestLatency(compared resource) (fastest time.Duration) {
-	for _, id := range d.node.getApplied().Members.VoterIDs {
-		if status := d.peers.GetStatus(id); status != nil {
-			latency, canLead := compared.getLatency(status)
-			if canLead && latency != 0 && (fastest == 0 || latency < fastest) {
-				fastest = latency
-			}
-		}
-	}
-	return fastest
+func (d *slowLeaderDetector) isEarlierRelease(id uint64) bool {
+	status := d.peers.GetStatus(id)
+	return status != nil && !status.AnswersProbes
 }
 
-// findBestVoter returns the voter with the longest log among those with a low latency, or raft.None.
-func (d *slowLeaderDetector) findBestVoter(compared resource) (bestID uint64) {
-	fastest := d.getFastestLatency(compared)
-	var bestMatch uint64
-	d.node.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+// isStalledBesideEarlierRelease reports whether the leader must hand over by itself, because its own probe is late,
+// and a voter with a much faster disk runs a release that never complains.
+func (d *slowLeaderDetector) isStalledBesideEarlierRelease() bool {
+	latency := d.prober.getLatency(d.node.id)
+	return latency >= delayLimit && slices.ContainsFunc(d.node.getApplied().Members.VoterIDs, func(id uint64) bool {
 		status := d.peers.GetStatus(id)
-		if progress.IsLearner || status == nil {
-			return
+		return status != nil && !status.AnswersProbes && isMuchSlower(latency, status.GetSyncLatency())
+	})
+}
+
+// transferToBestVoter starts a transfer to the longest log among the fast and ready voters, unless one runs.
+func (d *slowLeaderDetector) transferToBestVoter() {
+	latencies, fastest := map[uint64]time.Duration{}, time.Duration(math.MaxInt64)
+	for _, id := range d.node.getApplied().Members.VoterIDs {
+		if status := d.peers.GetStatus(id); status != nil && status.IsReady {
+			latencies[id] = status.GetSyncLatency()
+			if status.AnswersProbes {
+				latencies[id] = d.prober.getLatency(id)
+			}
+			fastest = min(fastest, latencies[id])
 		}
-		latency, canLead := compared.getLatency(status)
-		if canLead && !compared.isMuchSlower(latency, fastest) && progress.Match >= bestMatch {
+	}
+	var bestID, bestMatch uint64
+	d.node.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if latency, isReady := latencies[id]; isReady && !isMuchSlower(latency, fastest) && progress.Match >= bestMatch {
 			bestID, bestMatch = id, progress.Match
 		}
 	})
-	return bestID
-}
-
-// transferToBestVoter starts a transfer to the result of findBestVoter, unless one is running.
-func (d *slowLeaderDetector) transferToBestVoter(compared resource) (successorID uint64) {
-	successorID = d.findBestVoter(compared)
-	if successorID != raft.None && d.node.raw.BasicStatus().LeadTransferee == raft.None {
-		d.node.raw.TransferLeader(successorID)
+	if bestID != raft.None && d.node.raw.BasicStatus().LeadTransferee == raft.None {
+		d.node.raw.TransferLeader(bestID)
 	}
-	return successorID
 }

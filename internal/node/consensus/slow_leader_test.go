@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/harness/faultfs"
 	"arbiter/internal/harness/tcpproxy"
@@ -22,6 +23,7 @@ const (
 	// faultInterval is the time between two changes of a varying fault.
 	faultInterval = 50 * time.Millisecond
 	writeInterval = 50 * time.Millisecond
+	writeSize     = 16 << 10
 	// maxWriteLatency is the limit for a healthy majority during a fault of the leader.
 	maxWriteLatency = 2 * time.Second
 	// normalWriteLatency is the limit without a fault.
@@ -50,15 +52,23 @@ func startLinkedCluster(t *testing.T, size int) linkedCluster {
 	return c
 }
 
-// setRoundTrip adds roundTrip to each link of the nodes in slow, and nothing to the other links.
-func (c linkedCluster) setRoundTrip(roundTrip time.Duration, slow ...*testNode) {
+// setLinks calls set with value for each link of the nodes in slow, and with 0 for the other links.
+func setLinks[T int | time.Duration](c linkedCluster, set func(*tcpproxy.Proxy, T), value T, slow ...*testNode) {
 	for ends, proxy := range c.proxies {
 		if slices.Contains(slow, ends.source) || slices.Contains(slow, ends.target) {
-			proxy.SetDelay(roundTrip / 2)
+			set(proxy, value)
 		} else {
-			proxy.SetDelay(0)
+			set(proxy, 0)
 		}
 	}
+}
+
+func (c linkedCluster) setRoundTrip(roundTrip time.Duration, slow ...*testNode) {
+	setLinks(c, (*tcpproxy.Proxy).SetDelay, roundTrip/2, slow...)
+}
+
+func (n *testNode) setSyncLatency(latency time.Duration) {
+	n.disk.SetConditions(faultfs.Conditions{SyncLatency: latency})
 }
 
 // runFault calls update after each faultInterval for duration, while writer commits. It returns the latency of each
@@ -81,7 +91,9 @@ func runFault(writer *testNode, duration time.Duration, update func(elapsed time
 			if err != nil {
 				return err
 			}
-			return current.commitEmptyEntry(ctx)
+			return current.pending.commit(ctx, raftpb.EntryNormal, func(id RequestID) ([]byte, error) {
+				return append(encodeEntry(id, nil), make([]byte, writeSize)...), nil
+			})
 		})
 		if err == nil || time.Since(start) > normalWriteLatency {
 			latencies = append(latencies, time.Since(start))
@@ -136,12 +148,12 @@ func TestLeadershipStaysWhileEveryDiskIsSlow(t *testing.T) {
 					for _, n := range cluster.nodes {
 						latency := newPulses(drawLatency(random), period)(elapsed)
 						if elapsed < time.Second { // A shared bottleneck delays every disk at times.
-							latency = diskDelayLimit
+							latency = MaxTimeLead / 2
 						}
-						n.disk.SetConditions(faultfs.Conditions{SyncLatency: latency})
+						n.setSyncLatency(latency)
 					}
 				})
-				// The first transfer has no backoff, and random delays can add up to the limit of the second.
+				// By chance, a majority is fast throughout a slow fsync of the leader about once in ten minutes.
 				require.LessOrEqual(t, leader.GetMetrics().LeaderChangeCount.Load(), changeCount+2)
 			})
 		}
@@ -163,9 +175,7 @@ func TestLeadershipStaysUnlessOnlyTheLeadersLinksAreSlow(t *testing.T) {
 				runFault(leader, 6*time.Second, func(elapsed time.Duration) {
 					cluster.setRoundTrip(profile(elapsed), others[:slowCount]...)
 				})
-				if slowCount == 1 { // Otherwise the leader can offer a transfer, which the successor refuses.
-					require.Zero(t, cluster.countTransfers())
-				}
+				require.Zero(t, cluster.countTransfers())
 				require.Equal(t, term, leader.getIncarnation().GetTerm())
 			})
 		}
@@ -218,7 +228,7 @@ func TestLeaderWithASlowDiskIsReplaced(t *testing.T) {
 			cluster := startLinkedCluster(t, 3)
 			leader, others := cluster.findLeader()
 			requireReplacement(others[0], func(elapsed time.Duration) {
-				leader.disk.SetConditions(faultfs.Conditions{SyncLatency: profile(elapsed)})
+				leader.setSyncLatency(profile(elapsed))
 			})
 			require.False(t, leader.IsLeader())
 			require.EqualValues(t, 1, cluster.countTransfers())
@@ -227,7 +237,7 @@ func TestLeaderWithASlowDiskIsReplaced(t *testing.T) {
 }
 
 // The load of its role can saturate the link or the disk of any leader.
-func TestTransfersBackOffIfEachLeaderIsSlow(t *testing.T) {
+func TestReplacementsEndIfEachLeaderIsSlow(t *testing.T) {
 	for name, isLinkSlow := range map[string]bool{"link": true, "disk": false} {
 		clocktest.RunSubtest(t, name, func(t *testing.T) {
 			cluster := startLinkedCluster(t, 3)
@@ -248,29 +258,138 @@ func TestTransfersBackOffIfEachLeaderIsSlow(t *testing.T) {
 	}
 }
 
-func TestBackoffEndsUnderAFastLeader(t *testing.T) {
+func TestEachOfSeveralLeadersWithSlowLinksIsReplaced(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := startLinkedCluster(t, 3)
-		for range 3 {
+		for range 4 {
 			leader, others := cluster.findLeader()
-			requireReplacement(others[0], func(time.Duration) { cluster.setRoundTrip(900*time.Millisecond, leader) })
+			latencies := runFault(others[0], maxWriteLatency, func(time.Duration) {
+				cluster.setRoundTrip(900*time.Millisecond, leader)
+			})
+			require.LessOrEqual(t, latencies[len(latencies)-1], normalWriteLatency)
 			cluster.setRoundTrip(0)
-			time.Sleep(2 * time.Second)
+			time.Sleep(time.Second)
 		}
 	})
 }
 
-// Log time stops MaxTimeLead after a leader's disk has stalled, so no backoff may delay these transfers.
-func TestEachOfSeveralStalledLeadersHandsOverInTime(t *testing.T) {
+// Log time stops MaxTimeLead after a leader's disk has stalled, so no earlier fault may delay these replacements.
+func TestEachOfSeveralStalledLeadersIsReplacedInTime(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
+		const limit = 650 * time.Millisecond // It includes the time until the next write.
 		cluster := startLinkedCluster(t, 3)
+		for _, latency := range []time.Duration{MaxTimeLead / 2, 0} {
+			runFault(cluster.nodes[0], 2*time.Second, func(time.Duration) {
+				for _, n := range cluster.nodes {
+					n.setSyncLatency(latency)
+				}
+			})
+		}
 		for range 6 {
 			leader, others := cluster.findLeader()
 			leader.disk.SetConditions(faultfs.Conditions{Stalled: true})
-			runFault(others[0], MaxTimeLead, func(time.Duration) {})
+			runFault(others[0], limit, func(time.Duration) {})
 			require.True(t, slices.ContainsFunc(others, (*testNode).IsLeader))
-			leader.disk.SetConditions(faultfs.Conditions{})
+			runFault(others[0], MaxTimeLead-limit, func(time.Duration) {})
+			leader.setSyncLatency(0)
 			runFault(others[0], 300*time.Millisecond, func(time.Duration) {})
 		}
+	})
+}
+
+// resourceFaults impair the given nodes. Each is called once in every faultInterval.
+var resourceFaults = map[string]func(linkedCluster, ...*testNode){
+	"bandwidth": func(c linkedCluster, slow ...*testNode) {
+		setLinks(c, (*tcpproxy.Proxy).SetBandwidth, 2*writeSize, slow...)
+	},
+	"loss": func(c linkedCluster, slow ...*testNode) { setLinks(c, (*tcpproxy.Proxy).SetLoss, 15, slow...) },
+	"applier": func(_ linkedCluster, slow ...*testNode) {
+		for _, n := range slow {
+			n.submit(func(_ any, err error) { // The applier reports each success.
+				if err == nil {
+					time.Sleep(3 * faultInterval)
+				}
+			})
+		}
+	},
+	"Raft loop": func(_ linkedCluster, slow ...*testNode) {
+		for _, n := range slow {
+			// The loop runs for an instant at each multiple of stallPeriod.
+			const stallPeriod = 300 * time.Millisecond
+			end := time.Now().Truncate(stallPeriod).Add(stallPeriod)
+			n.getIncarnation().router.inbox.push(func(*loop) { time.Sleep(time.Until(end)) })
+		}
+	},
+}
+
+func TestLeaderIsReplacedWhicheverResourceIsSlow(t *testing.T) {
+	for name, impair := range resourceFaults {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
+			cluster := startLinkedCluster(t, 3)
+			leader, others := cluster.findLeader()
+			requireReplacement(others[0], func(time.Duration) { impair(cluster, leader) })
+			require.True(t, slices.ContainsFunc(others, (*testNode).IsLeader))
+		})
+	}
+}
+
+func TestSlowFollowerDelaysNoWrite(t *testing.T) {
+	for name, impair := range resourceFaults {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
+			cluster := startLinkedCluster(t, 3)
+			leader, others := cluster.findLeader()
+			latencies := runFault(others[0], 3*time.Second, func(time.Duration) { impair(cluster, others[1]) })
+			require.LessOrEqual(t, slices.Max(latencies), normalWriteLatency)
+			require.True(t, leader.IsLeader())
+		})
+	}
+}
+
+func TestLeadershipStaysWhileAResourceIsSlowEverywhere(t *testing.T) {
+	for _, name := range []string{"applier", "Raft loop"} {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
+			cluster := startLinkedCluster(t, 3)
+			_, others := cluster.findLeader()
+			runFault(others[0], 6*time.Second, func(time.Duration) { resourceFaults[name](cluster, cluster.nodes...) })
+			require.Zero(t, cluster.countTransfers())
+		})
+	}
+}
+
+func TestLeaderStaysDuringAPauseWithinTheElectionTimeout(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 3)
+		for _, n := range cluster.nodes {
+			n.settings.ElectionTimeout = 3 * testElectionTimeout
+		}
+		cluster.startNodes()
+		leader, others := cluster.findLeader()
+		term := leader.getIncarnation().GetTerm()
+		leader.getIncarnation().router.inbox.push(func(*loop) { time.Sleep(2 * testElectionTimeout) })
+		runFault(others[0], 4*testElectionTimeout, func(time.Duration) {})
+		require.Equal(t, term, leader.getIncarnation().GetTerm())
+	})
+}
+
+func TestLeaderOfAnEarlierReleaseIsNotJudgedByProbes(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := startLinkedCluster(t, 3)
+		leader, others := cluster.findLeader()
+		leader.reportsEarlierRelease.Store(true)
+		runFault(others[0], 2*time.Second, func(time.Duration) { resourceFaults["applier"](cluster, leader) })
+		require.True(t, leader.IsLeader())
+	})
+}
+
+// The blocked link keeps the followers from a common complaint, as one of an earlier release does.
+func TestStalledLeaderHandsOverBesideAnEarlierRelease(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := startLinkedCluster(t, 3)
+		leader, others := cluster.findLeader()
+		others[0].reportsEarlierRelease.Store(true)
+		cluster.proxies[link{others[0], others[1]}].SetBlocked(true)
+		leader.disk.SetConditions(faultfs.Conditions{Stalled: true})
+		runFault(others[0], MaxTimeLead, func(time.Duration) {})
+		require.False(t, leader.IsLeader())
 	})
 }

@@ -78,7 +78,7 @@ func (n *Incarnation) handOverLeadership(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*d.options.ElectionTimeout)
 	defer cancel()
-	n.router.inbox.push(func(l *loop) { l.slowLeader.transferToBestVoter(diskResource) })
+	n.router.inbox.push(func(l *loop) { l.slowLeader.transferToBestVoter() })
 	if !n.waitForLeader(ctx, func(leaderID uint64) bool { return leaderID != d.id && leaderID != raft.None }) {
 		d.options.Logger.Warn("no replica took over the leadership before the shutdown")
 	}

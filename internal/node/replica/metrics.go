@@ -44,7 +44,7 @@ func (r *Replica) RegisterMetrics(registry prometheus.Registerer) {
 
 	m := r.host.GetMetrics()
 	addCounter("leader_changes", "Terms in which this replica has seen a leader.", &m.LeaderChangeCount)
-	addCounter("slow_leader_transfers", "Transfers of leadership to a voter with a much faster disk or network.",
+	addCounter("slow_leader_transfers", "Times that a majority has replaced this replica as a slow leader.",
 		&m.SlowLeaderTransferCount)
 	addCounter("recoveries", "Times that an untrusted data directory was replaced from the peers.", &m.RecoveryCount)
 	addCounter("divergences", "Times that the state differed from that of a majority.", &m.DivergenceCount)

@@ -22,7 +22,7 @@ type Status struct {
 	GovernorsHash       protocol.Hash
 	LastSync            time.Duration
 	RunningSync         time.Duration
-	MajorityRoundTrip   time.Duration
+	AnswersProbes       bool
 	NeededIndex         uint64
 	ProgressMAC         protocol.Hash
 	RevokedCertificates []protocol.Hash
@@ -117,7 +117,7 @@ func encodeStatus(s Status) *peerpb.Status {
 		LastSyncNs: int64(s.LastSync), RunningSyncNs: int64(s.RunningSync), NeededIndex: s.NeededIndex,
 		ProgressMac: s.ProgressMAC[:], RevokedCertificates: revoked,
 		Majority: uint32(s.Majority), PeerAddresses: s.PeerAddresses, VoterProof: s.VoterProof,
-		Padding: make([]byte, s.PaddingSize), MajorityRoundTripNs: int64(s.MajorityRoundTrip),
+		Padding: make([]byte, s.PaddingSize), AnswersProbes: s.AnswersProbes,
 	}
 }
 
@@ -134,7 +134,7 @@ func decodeStatus(s *peerpb.Status) Status {
 		LastSync: time.Duration(s.GetLastSyncNs()), RunningSync: time.Duration(s.GetRunningSyncNs()),
 		NeededIndex: s.GetNeededIndex(), ProgressMAC: decodeHash(s.GetProgressMac()), RevokedCertificates: revoked,
 		Majority: int(s.GetMajority()), PeerAddresses: s.GetPeerAddresses(), VoterProof: s.GetVoterProof(),
-		MajorityRoundTrip: time.Duration(s.GetMajorityRoundTripNs()),
+		AnswersProbes: s.GetAnswersProbes(),
 	}
 }
 

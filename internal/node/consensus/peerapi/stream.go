@@ -10,6 +10,17 @@ import (
 	"arbiter/internal/platform/transport"
 )
 
+// The types below extend those of Raft. Their messages have no Term, so an earlier release ignores them.
+const (
+	// MsgProbe and MsgProbeResp have the time of the probe in Index, on its sender's clock.
+	MsgProbe raftpb.MessageType = 100 + iota
+	MsgProbeResp
+	// MsgComplaint says that its sender finds the leader of LogTerm slow, and MsgDismissal that a majority does. Index
+	// is that leader's latency in nanoseconds. Reject is set if the leader has not done better than a slow predecessor.
+	MsgComplaint
+	MsgDismissal
+)
+
 // RaftStream is either end of a stream of Raft messages, after its handshake.
 type RaftStream struct {
 	stream transport.Stream

@@ -48,8 +48,10 @@ func (s *Set) Send(sender *Sender, message *raftpb.Message) {
 		return
 	}
 	target := receiver.control
-	if kind := message.GetType(); kind == raftpb.MsgApp || kind == raftpb.MsgProp {
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgProp, peerapi.MsgProbe, peerapi.MsgProbeResp:
 		target = receiver.bulk
+	default:
 	}
 	select {
 	case target <- outgoing{sender, message}:

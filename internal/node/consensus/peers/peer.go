@@ -39,10 +39,7 @@ type Peer struct {
 	// Only the goroutine that pings writes the fields below.
 	status    atomic.Pointer[peerapi.Status]
 	roundTrip atomic.Int64
-	// pingStartedAt is nil between two pings. lastPing is the duration of the last answered one.
-	pingStartedAt atomic.Pointer[time.Time]
-	lastPing      atomic.Int64
-	padding       paddingSchedule
+	padding   paddingSchedule
 	// loggedFailure is the class of the failure that was logged since the last answer, or nil.
 	loggedFailure *protocol.Reason
 }
@@ -132,8 +129,6 @@ func (p *Peer) ping(ctx context.Context, client *peerapi.Client) bool {
 	start := time.Now()
 	own := options.GetStatus()
 	own.PaddingSize = p.padding.takeSize(start)
-	p.pingStartedAt.Store(&start)
-	defer p.pingStartedAt.Store(nil)
 	answer, err := client.Ping(callContext, own)
 	elapsed := time.Since(start)
 	isUsable := callContext.Err() == nil || !wasEstablished
@@ -167,7 +162,6 @@ func (p *Peer) recordFailure(err error) {
 func (p *Peer) recordAnswer(answer *peerapi.Status, elapsed time.Duration) {
 	p.loggedFailure = nil
 	answer.ReceivedAt = time.Now()
-	p.lastPing.Store(int64(max(elapsed, 1)))
 	if p.status.Swap(answer) == nil {
 		p.set.options.Logger.Info("peer is reachable", "peer", p.Name)
 	}
@@ -176,13 +170,4 @@ func (p *Peer) recordAnswer(answer *peerapi.Status, elapsed time.Duration) {
 		elapsed = min(elapsed, previous+previous/16)
 	}
 	p.roundTrip.Store(int64(elapsed))
-}
-
-// getPingLatency returns the duration of the last ping or of the running one, whichever is longer.
-func (p *Peer) getPingLatency() time.Duration {
-	latency := time.Duration(p.lastPing.Load())
-	if startedAt := p.pingStartedAt.Load(); startedAt != nil {
-		latency = max(latency, time.Since(*startedAt))
-	}
-	return latency
 }

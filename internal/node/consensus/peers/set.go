@@ -176,24 +176,6 @@ func (s *Set) GetRoundTrip(ids []uint64) (longest time.Duration) {
 	return longest
 }
 
-// GetMajorityRoundTrip returns the time in which this voter's pings now reach enough other voters for a majority,
-// without the one with excludedID. It returns 0 if too few take part in Raft, or if none is needed.
-func (s *Set) GetMajorityRoundTrip(members *membership.Record, excludedID uint64) time.Duration {
-	latencies := []time.Duration{0}
-	for _, id := range members.VoterIDs {
-		if known := s.Find(id); known != nil && id != excludedID {
-			if status := known.status.Load(); status != nil && status.Index != 0 {
-				latencies = append(latencies, known.getPingLatency())
-			}
-		}
-	}
-	if len(latencies) < members.GetMajority() {
-		return 0
-	}
-	slices.Sort(latencies)
-	return latencies[members.GetMajority()-1]
-}
-
 // GetNeededIndex returns the lowest index after which a reachable peer needs the log, or 0.
 func (s *Set) GetNeededIndex() (lowest uint64) {
 	for _, known := range s.List() {

@@ -176,11 +176,10 @@ type Status struct {
 	VoterProof []byte `protobuf:"bytes,16,opt,name=voter_proof,json=voterProof,proto3" json:"voter_proof,omitempty"`
 	// In a request, zeros that fill a packet of the sender's MTU. The server ignores them.
 	Padding []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
-	// The current round trip in which the sender reaches a majority of the voters without its leader. It is 0 if there
-	// is no such majority, or if the sender could not lead.
-	MajorityRoundTripNs int64 `protobuf:"varint,18,opt,name=majority_round_trip_ns,json=majorityRoundTripNs,proto3" json:"majority_round_trip_ns,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sender answers the probes by which the voters find a slow leader.
+	AnswersProbes bool `protobuf:"varint,19,opt,name=answers_probes,json=answersProbes,proto3" json:"answers_probes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -332,11 +331,11 @@ func (x *Status) GetPadding() []byte {
 	return nil
 }
 
-func (x *Status) GetMajorityRoundTripNs() int64 {
+func (x *Status) GetAnswersProbes() bool {
 	if x != nil {
-		return x.MajorityRoundTripNs
+		return x.AnswersProbes
 	}
-	return 0
+	return false
 }
 
 type HandshakeRequest struct {
@@ -1131,7 +1130,7 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x04Boot\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\xa3\x06\n" +
+	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\x9b\x06\n" +
 	"\x06Status\x123\n" +
 	"\aapplied\x18\x01 \x01(\v2\x19.arbiter.peer.v2.PositionR\aapplied\x12\x1d\n" +
 	"\n" +
@@ -1153,11 +1152,11 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18\x0f \x03(\v2*.arbiter.peer.v2.Status.PeerAddressesEntryR\rpeerAddresses\x12\x1f\n" +
 	"\vvoter_proof\x18\x10 \x01(\fR\n" +
 	"voterProof\x12\x18\n" +
-	"\apadding\x18\x11 \x01(\fR\apadding\x123\n" +
-	"\x16majority_round_trip_ns\x18\x12 \x01(\x03R\x13majorityRoundTripNs\x1a@\n" +
+	"\apadding\x18\x11 \x01(\fR\apadding\x12%\n" +
+	"\x0eanswers_probes\x18\x13 \x01(\bR\ranswersProbes\x1a@\n" +
 	"\x12PeerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x12\x10\x13\"\xd3\x01\n" +
 	"\x10HandshakeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12)\n" +
