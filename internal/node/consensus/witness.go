@@ -68,12 +68,11 @@ func (s *supervisor) consultWitnesses(n *Incarnation) error {
 // consultWitnessesAfterContact is consultWitnesses for a restart, at which the stored membership can be outdated and
 // the network can be down. The incarnation replays its log and reports its status meanwhile.
 func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
-	for !n.HasReplayedLog() || !n.hasMajorityContact() {
-		if !service.Sleep(ctx, contactPollInterval) {
-			return
-		}
+	earlyAnswers, err := n.waitForMajorityContact(ctx)
+	if err != nil {
+		return
 	}
-	n.askWitnesses(ctx)
+	n.askWitnesses(ctx, earlyAnswers)
 	if ctx.Err() == nil {
 		n.hasConsultedWitnesses.Store(true)
 		n.router.inbox.push((*loop).admitPeerMessages)
@@ -81,9 +80,10 @@ func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
 }
 
 // askWitnesses asks all witnesses concurrently, including those that become known while a request is pending. It adds
-// none after the contact timeout, so no peer can prolong the wait by naming further ones.
-func (n *Incarnation) askWitnesses(ctx context.Context) {
-	start, isAsked := time.Now(), map[uint64]bool{}
+// none after the contact timeout, so no peer can prolong the wait by naming further ones. A witness that has failed
+// to answer an absenceCheck, whose results are in earlyAnswers, is not asked again unless it answers pings.
+func (n *Incarnation) askWitnesses(ctx context.Context, earlyAnswers map[uint64]<-chan bool) {
+	d, start, isAsked := n.dependencies, time.Now(), map[uint64]bool{}
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	var finishedCount atomic.Int64
@@ -95,7 +95,10 @@ func (n *Incarnation) askWitnesses(ctx context.Context) {
 			if !isAsked[peer.ID] {
 				isAsked[peer.ID] = true
 				requests.Go(func() {
-					n.askWitness(ctx, peer, retryDeadline)
+					early, isReachable := earlyAnswers[peer.ID], func() bool { return d.peers.GetStatus(peer.ID) != nil }
+					if early == nil || isReachable() || <-early || isReachable() {
+						n.askWitness(ctx, peer, retryDeadline)
+					}
 					finishedCount.Add(1)
 				})
 			}
@@ -130,7 +133,7 @@ func (d *dependencies) listVoterStatuses() (statuses []*peerapi.Status) {
 
 // askWitness repeats a failed request until retryDeadline. A non-voting replica faces the public, so it gets one
 // request and at most minContactTimeout. Its certificate can be the first sign that it is one.
-func (n *Incarnation) askWitness(ctx context.Context, peer *peers.Peer, retryDeadline time.Time) {
+func (n *Incarnation) askWitness(ctx context.Context, peer *peers.Peer, retryDeadline time.Time) (isAnswered bool) {
 	d := n.dependencies
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -143,9 +146,10 @@ func (n *Incarnation) askWitness(ctx context.Context, peer *peers.Peer, retryDea
 	// A ping can replace the peer's address between two requests.
 	for !cmp.Or(d.peers.Find(peer.ID), peer).ExchangeHandshake(ctx, n.router.sender, n.getContactTimeout()) {
 		if d.isNonVoting(peer.ID) || !service.Sleep(ctx, witnessRetryInterval) || time.Now().After(retryDeadline) {
-			return
+			return false
 		}
 	}
+	return true
 }
 
 func (n *Incarnation) hasSoleVoter() bool { return n.GetState().Members.GetMajority() == 1 }

@@ -37,6 +37,13 @@ func (c *Client) Close() error { return c.connection.Close() }
 // IsEstablished reports whether the connection has completed its handshakes and has not failed since.
 func (c *Client) IsEstablished() bool { return c.connection.GetState() == connectivity.Ready }
 
+// WaitUntilEstablished returns once IsEstablished holds, or ctx ends.
+func (c *Client) WaitUntilEstablished(ctx context.Context) {
+	for state := c.connection.GetState(); state != connectivity.Ready && c.connection.WaitForStateChange(ctx, state); {
+		state = c.connection.GetState()
+	}
+}
+
 // Ping sends this replica's status, and returns the peer's.
 func (c *Client) Ping(ctx context.Context, own Status) (Status, error) {
 	answer, err := c.stub.Ping(ctx, encodeStatus(own))

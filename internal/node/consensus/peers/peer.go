@@ -15,9 +15,11 @@ import (
 
 const (
 	pingInterval = 100 * time.Millisecond
-	// unreadyPingInterval applies while a peer answers that it is not ready. Log time can be stopped until the leader
-	// sees that change, and is never made up.
+	// unreadyPingInterval applies while either end is not ready. A replica needs an answer to become ready, and log time
+	// can be stopped until the leader sees that change.
 	unreadyPingInterval = 10 * time.Millisecond
+	// maxUninterruptedPing covers the two round trips of 80 ms from a connection's certificate to its first answer.
+	maxUninterruptedPing = 200 * time.Millisecond
 )
 
 // Peer is the sending side of the link to another replica.
@@ -35,11 +37,15 @@ type Peer struct {
 	controlClient atomic.Pointer[peerapi.Client]
 	// certificate is the one that the peer presented last.
 	certificate atomic.Pointer[x509.Certificate]
+	// reachableSince is when the control connection last had a certificate, or an answer after an interruption.
+	reachableSince atomic.Pointer[time.Time]
 
 	// Only the goroutine that pings writes the fields below.
 	status    atomic.Pointer[peerapi.Status]
 	roundTrip atomic.Int64
 	padding   paddingSchedule
+	// isSenderUnready means that this replica took part in Raft at the last ping, but was not ready.
+	isSenderUnready bool
 	// loggedFailure is the class of the failure that was logged since the last answer, or nil.
 	loggedFailure *protocol.Reason
 }
@@ -87,7 +93,7 @@ func (p *Peer) run(ctx context.Context) {
 
 // connect uses one pair of connections until a ping times out. New ones do not inherit TCP's retransmission backoff.
 func (p *Peer) connect(ctx context.Context) error {
-	control, err := p.Dial()
+	control, err := p.dialAndNotify(func() { p.reachableSince.Store(new(time.Now())) })
 	if err != nil {
 		return err
 	}
@@ -103,18 +109,27 @@ func (p *Peer) connect(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { p.runLane(ctx, control, p.control) })
 	group.Go(func() { p.runLane(ctx, bulk, p.bulk) })
-	for p.ping(ctx, control) {
-		if !service.Sleep(ctx, p.getPingInterval()) {
-			break
-		}
+	for ctx.Err() == nil && p.ping(ctx, control) {
+		p.waitForNextPing(ctx, control)
 	}
 	cancel()
 	group.Wait()
 	return nil
 }
 
+// waitForNextPing ends early when a broken connection is established again.
+func (p *Peer) waitForNextPing(ctx context.Context, client *peerapi.Client) {
+	if client.IsEstablished() {
+		service.Sleep(ctx, p.getPingInterval())
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingInterval)
+	defer cancel()
+	client.WaitUntilEstablished(ctx)
+}
+
 func (p *Peer) getPingInterval() time.Duration {
-	if status := p.status.Load(); status != nil && !status.IsReady {
+	if status := p.status.Load(); status != nil && (!status.IsReady || p.isSenderUnready) {
 		return unreadyPingInterval
 	}
 	return pingInterval
@@ -128,6 +143,7 @@ func (p *Peer) ping(ctx context.Context, client *peerapi.Client) bool {
 	wasEstablished := client.IsEstablished()
 	start := time.Now()
 	own := options.GetStatus()
+	p.isSenderUnready = own.Index != 0 && !own.IsReady
 	own.PaddingSize = p.padding.takeSize(start)
 	answer, err := client.Ping(callContext, own)
 	elapsed := time.Since(start)
@@ -162,6 +178,9 @@ func (p *Peer) recordFailure(err error) {
 func (p *Peer) recordAnswer(answer *peerapi.Status, elapsed time.Duration) {
 	p.loggedFailure = nil
 	answer.ReceivedAt = time.Now()
+	if min(elapsed, time.Since(*p.reachableSince.Load())) > maxUninterruptedPing {
+		p.reachableSince.Store(new(answer.ReceivedAt))
+	}
 	if p.status.Swap(answer) == nil {
 		p.set.options.Logger.Info("peer is reachable", "peer", p.Name)
 	}

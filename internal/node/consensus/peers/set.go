@@ -176,6 +176,16 @@ func (s *Set) GetRoundTrip(ids []uint64) (longest time.Duration) {
 	return longest
 }
 
+// WasReachableAt reports whether a peer's current connection was up at the time, with no known interruption since.
+func (s *Set) WasReachableAt(id uint64, at time.Time) bool {
+	known := s.Find(id)
+	if known == nil {
+		return false
+	}
+	since := known.reachableSince.Load()
+	return since != nil && !since.After(at)
+}
+
 // GetNeededIndex returns the lowest index after which a reachable peer needs the log, or 0.
 func (s *Set) GetNeededIndex() (lowest uint64) {
 	for _, known := range s.List() {
