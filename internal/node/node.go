@@ -29,6 +29,8 @@ type Environment struct {
 	WallClock func() time.Time
 	// Retention defaults to storage.DefaultRetention.
 	Retention storage.Retention
+	// BeforeApply is replica.Options.BeforeApply.
+	BeforeApply func()
 }
 
 // Run runs a node until ctx ends.
@@ -137,6 +139,6 @@ func (c *Config) loadReplicaOptions(
 			storage.DefaultRetention),
 		Logger: runtime.Logger, Version: service.GetVersion(), FirstGovernors: c.getFirstGovernors(),
 		MaxRuleVersion: protocol.LatestRuleVersion,
-		FencePath:      c.getFencePath(), AbsentVoters: c.AbsentVoters,
+		FencePath:      c.getFencePath(), AbsentVoters: c.AbsentVoters, BeforeApply: environment.BeforeApply,
 	}, nil
 }

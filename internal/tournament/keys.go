@@ -45,6 +45,7 @@ const (
 	tableCompromise   table = 'C' // sequence of a superseded compromise: its resolvedEpoch, from rule version 4
 
 	tablePackedRelease table = 'X' // number of the last release: protocol.PackReleases, from rule version 5
+	tableTimeCredit    table = 'T' // nothing: the recent timeCredit items, from rule version 5
 )
 
 const (

@@ -16,6 +16,7 @@ type Machine struct {
 	header, savedHeader header
 	rules               protocol.Rules
 	bridge              protocol.BridgeState
+	timeCredits         []timeCredit
 
 	// resolved is the last resolved claim, the root of the pending tree.
 	resolved *claim

@@ -31,6 +31,7 @@ func Open(domain *protocol.Domain, store Store) *Machine {
 	m.depositChain = depositChain.newWriter(m, &m.header.depositChain)
 	m.payoutChain = payoutChain.newWriter(m, &m.header.payoutChain)
 	m.loadRules()
+	m.loadTimeCredits()
 	m.loadEpochs()
 	m.loadClaims(m.loadGarbageQueue())
 	return m

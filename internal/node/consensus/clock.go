@@ -24,5 +24,22 @@ func (c *clock) advance(uptime, committed time.Duration) {
 	c.readAt = uptime
 }
 
+// clockReading is a lower bound of a leader's clock: the time in an entry, from the entry's arrival on.
+type clockReading struct {
+	stamp time.Duration
+	// limit is at most the cap of that leader's clock at the uptime arrivedAt.
+	limit, arrivedAt time.Duration
+}
+
+// getTimeCredit returns how far the clock of the previous leader would have run past committed by uptime. It returns 0
+// after an outage, whose time is never made up.
+func (r clockReading) getTimeCredit(uptime, committed time.Duration) time.Duration {
+	elapsed := uptime - r.arrivedAt
+	if r.stamp != committed || elapsed > MaxTimeLead {
+		return 0
+	}
+	return min(elapsed, r.limit-committed)
+}
+
 // skip discards the elapsed time.
 func (c *clock) skip(uptime time.Duration) { c.readAt = uptime }

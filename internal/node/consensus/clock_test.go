@@ -20,3 +20,12 @@ func TestClockLosesTimePastItsCap(t *testing.T) {
 		require.Equal(t, step.expected, c.now)
 	}
 }
+
+func TestTimeCreditStaysWithinThePreviousLeadersCap(t *testing.T) {
+	const ms = time.Millisecond
+	reading := clockReading{stamp: 5600 * ms, limit: 6000 * ms, arrivedAt: time.Hour}
+	require.Equal(t, 100*ms, reading.getTimeCredit(time.Hour+100*ms, reading.stamp))
+	require.Equal(t, 400*ms, reading.getTimeCredit(time.Hour+900*ms, reading.stamp))
+	require.Zero(t, reading.getTimeCredit(time.Hour+1100*ms, reading.stamp), "an outage")
+	require.Zero(t, reading.getTimeCredit(time.Hour+100*ms, 5500*ms), "the entry was replaced")
+}

@@ -33,6 +33,12 @@ type EntryHeader struct {
 // EntryHeaderSize is the size of an EntryHeader and the count.
 const EntryHeaderSize = 3*8 + 4
 
+// timeCreditID differs from the ID of every proposal, whose Origin is odd.
+var timeCreditID = RequestID{Sequence: 1}
+
+// IsTimeCredit reports whether the time since the previous entry is that of a change of leader.
+func (h *EntryHeader) IsTimeCredit() bool { return h.ID == timeCreditID }
+
 // VisitFields encodes or decodes the header.
 func (h *EntryHeader) VisitFields(c *codec.Codec) {
 	codec.Uint64(c, &h.NowMs)

@@ -127,29 +127,3 @@ func TestForkBehindTheCompactedLogsIsReported(t *testing.T) {
 			"a snapshot replaces a fork without a report")
 	})
 }
-
-// Known issue KD40.
-func TestLeaderChangesDoNotStretchAWindow(t *testing.T) {
-	clocktest.RunTest(t, func(t *testing.T) {
-		// entryInterval is that of an idle replica, and proofTime is the margin of delay_bound in the fault seeds.
-		const changeCount, entryInterval, proofTime = 5, 80 * time.Millisecond, 250 * time.Millisecond
-		cluster := newTestCluster(t, 3)
-		observer := cluster.nodes[0]
-		readLogTime := func() time.Duration {
-			observer.commit()
-			observer.readCount()
-			return observer.GetState().Time
-		}
-		start := time.Now()
-		startLogTime := readLogTime()
-		for range changeCount {
-			time.Sleep(entryInterval)
-			observer.retryWhenReady(func(ctx context.Context, current *Incarnation) error {
-				return current.TransferLeadership(ctx, current.FindSuccessor(current.GetLeaderID()))
-			})
-		}
-		elapsedLogTime := readLogTime() - startLogTime
-		knownissue.ExpectFailure(t, time.Since(start)-elapsedLogTime > proofTime,
-			"five leader changes put log time more than 250 ms behind")
-	})
-}

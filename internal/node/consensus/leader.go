@@ -2,11 +2,13 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/consensus/peers"
 )
 
@@ -30,6 +32,10 @@ type leadership struct {
 	isClockRunning bool
 	// stamped is the log time in the last appended entry.
 	stamped time.Duration
+	// lastReading is that of the last entry with a time that this member has appended to its log, in any role.
+	lastReading clockReading
+	// lastIndex and lastTerm are those of the last entry of any kind that it has appended.
+	lastIndex, lastTerm uint64
 	// members is the last membership after which this leader has appended an entry.
 	members *membership.Record
 }
@@ -55,6 +61,7 @@ func (l *leadership) appendLeaderEntries() {
 		l.clock = newClock(uptime, committed)
 		l.stamped = committed
 		l.members = cmp.Or(l.members, applied.Members)
+		l.appendTimeCredit(uptime, applied)
 	}
 	if l.isClockRunning {
 		l.clock.advance(uptime, committed)
@@ -83,6 +90,55 @@ func (l *leadership) appendLeaderEntries() {
 		l.appendEntry(&raftpb.Entry{Data: encodeEntry(RequestID{}, nil)})
 	} else if l.isClockRunning && l.clock.limit >= due {
 		node.wakeAfter(due - l.clock.now)
+	}
+}
+
+// observeEntries must see each entry that is appended to the log.
+func (l *leadership) observeEntries(entries []*raftpb.Entry) {
+	last := entries[len(entries)-1]
+	l.lastIndex, l.lastTerm = last.GetIndex(), last.GetTerm()
+	for _, appended := range slices.Backward(entries) {
+		if HasCommands(appended) {
+			l.lastReading = clockReading{
+				stamp: time.Duration(decodeHeader(appended.GetData()).NowMs) * time.Millisecond,
+				limit: l.node.getApplied().Time + MaxTimeLead, arrivedAt: l.node.getUptime(),
+			}
+			return
+		}
+	}
+}
+
+// shareReading lets a candidate continue the clock although it has started after the last entry.
+func (l *leadership) shareReading(vote *raftpb.Message) {
+	reading := l.lastReading
+	if reading.arrivedAt != 0 && vote.GetIndex() == l.lastIndex && vote.GetLogTerm() == l.lastTerm {
+		l.node.router.sendMessages(&raftpb.Message{
+			Type: peerapi.MsgClockReading.Enum(), From: &l.node.id, To: vote.From, Index: new(uint64(reading.stamp)),
+			Commit: new(uint64(l.node.getUptime() - reading.arrivedAt)), LogTerm: new(uint64(reading.limit)),
+		})
+	}
+}
+
+// adoptReading keeps this member's own reading. Without one, its log has gained no time since it asked for the vote.
+func (l *leadership) adoptReading(message *raftpb.Message) {
+	if l.lastReading == (clockReading{}) {
+		l.lastReading = clockReading{
+			stamp: time.Duration(message.GetIndex()), limit: time.Duration(message.GetLogTerm()),
+			arrivedAt: l.node.getUptime() - time.Duration(message.GetCommit()),
+		}
+	}
+}
+
+// appendTimeCredit continues the previous leader's clock, so that changes of leader do not delay a deadline. Nobody
+// could submit during an election, so the machine limits the sum of the credits. See journal/bug-KD40.md.
+func (l *leadership) appendTimeCredit(uptime time.Duration, applied *AppliedState) {
+	credit := min(l.lastReading.getTimeCredit(uptime, applied.Time), applied.AvailableTimeCredit)
+	if credit < time.Millisecond {
+		return
+	}
+	l.clock.now += credit
+	if !l.appendEntry(&raftpb.Entry{Data: encodeEntry(timeCreditID, nil)}) {
+		l.clock.now -= credit
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/node/storage"
 )
@@ -146,6 +147,9 @@ func (l *loop) step(message *raftpb.Message) {
 			l.leadership.waiting = append(l.leadership.waiting, message)
 		}
 		return
+	case kind == peerapi.MsgClockReading:
+		l.leadership.adoptReading(message)
+		return
 	case kind == raftpb.MsgForgetLeader:
 		l.elector.forgetLeader(message.GetFrom())
 		return
@@ -161,6 +165,8 @@ func (l *loop) step(message *raftpb.Message) {
 		l.failure = fmt.Errorf("%w: the leader holds its acknowledgement of entry %d", errRolledBack,
 			message.GetCommit())
 		return
+	case kind == raftpb.MsgVote:
+		l.leadership.shareReading(message)
 	}
 	l.leaderUptime.observeMessage(message, l.node.getUptime())
 	l.elector.observeMessage(message)
@@ -257,6 +263,7 @@ func (l *loop) dispatchReady() {
 		l.highestIndex = max(l.highestIndex, ready.Entries[count-1].GetIndex())
 		l.elector.view.lastIndex.Store(ready.Entries[count-1].GetIndex())
 		l.earlyCommit.observeEntries(ready.Entries)
+		l.leadership.observeEntries(ready.Entries)
 	}
 	l.previewEntries(&ready)
 	for _, answer := range ready.ReadStates {

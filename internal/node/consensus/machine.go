@@ -32,6 +32,9 @@ type Summary struct {
 	RuleVersion protocol.Uint64
 	// Time is the latest log time in an applied entry.
 	Time time.Duration
+	// AvailableTimeCredit is the most log time that a new leader adds for the change of leader. The machine lowers it
+	// when it applies an entry for which EntryHeader.IsTimeCredit holds.
+	AvailableTimeCredit time.Duration
 	// GetTimeEntryDue returns the log time by which the machine needs another entry, given the time in the last
 	// appended one. It is nil while the machine needs none.
 	GetTimeEntryDue func(stamped time.Duration) time.Duration

@@ -134,7 +134,7 @@ func (f *nonVoterFilter) checkEntry(data []byte) error {
 	if len(data) > maxNonVoterEntrySize {
 		return fmt.Errorf("the entry has %d bytes, limit %d", len(data), maxNonVoterEntrySize)
 	}
-	if f.isForeignOrigin(decodeHeader(data).ID.Origin) {
+	if header := decodeHeader(data); header.IsTimeCredit() || f.isForeignOrigin(header.ID.Origin) {
 		return errors.New("the entry has the request ID of a voter")
 	}
 	return nil

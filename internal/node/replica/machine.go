@@ -85,6 +85,9 @@ func (m *machine) checkRuleVersion(required protocol.Uint64) error {
 }
 
 func (m *machine) ApplyEntry(data []byte) (any, error) {
+	if m.options.BeforeApply != nil {
+		m.options.BeforeApply()
+	}
 	decoded, err := decodeEntry(data)
 	if err != nil {
 		return nil, err
@@ -95,6 +98,9 @@ func (m *machine) ApplyEntry(data []byte) (any, error) {
 				return nil, err
 			}
 		}
+	}
+	if decoded.IsTimeCredit() {
+		m.tournament.RecordTimeCredit(decoded.NowMs)
 	}
 	outcomes := m.tournament.Apply(decoded.NowMs, decoded.commands)
 	for index := range outcomes {
@@ -132,6 +138,7 @@ func (m *machine) SummarizeState() consensus.Summary {
 	state.rules = m.rules
 	summary := consensus.Summary{
 		RuleVersion: m.rules.RuleVersion, Time: fromMilliseconds(state.summary.NowMs), Details: state,
+		AvailableTimeCredit: fromMilliseconds(m.tournament.GetAvailableTimeCreditMs()),
 	}
 	if state.hasGarbage || state.summary.IsWaitingForTime() {
 		summary.GetTimeEntryDue = state.getTimeEntryDue

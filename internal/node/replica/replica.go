@@ -30,7 +30,7 @@ const DefaultElectionTimeout = 500 * time.Millisecond
 type Member = membership.Member
 
 // Options configures a replica.
-// Every field but FencePath, Peers, Dialer, AbsentVoters, FirstGovernors and MaxRuleVersion is required.
+// Every field but FencePath, Peers, Dialer, AbsentVoters, FirstGovernors, MaxRuleVersion and BeforeApply is required.
 type Options struct {
 	Name    string
 	Domain  *protocol.Domain
@@ -60,6 +60,8 @@ type Options struct {
 	FirstGovernors protocol.FirstGovernors
 	// MaxRuleVersion is the version up to which the cluster may rise. It defaults to that of the genesis.
 	MaxRuleVersion peerapi.MaxRuleVersion
+	// BeforeApply, if set, runs before each log entry is applied. Fault runs delay the applier with it.
+	BeforeApply func()
 }
 
 // Replica is one member of the cluster. It is safe for concurrent use.

@@ -19,6 +19,9 @@ const (
 	// is that leader's latency in nanoseconds. Reject is set if the leader has not done better than a slow predecessor.
 	MsgComplaint
 	MsgDismissal
+	// MsgClockReading goes to a candidate whose log equals the sender's. Index is the log time in the last entry that
+	// has one, Commit the time since that entry's arrival and LogTerm the cap of the clock then, all in nanoseconds.
+	MsgClockReading
 )
 
 // RaftStream is either end of a stream of Raft messages, after its handshake.
