@@ -43,7 +43,7 @@ func newChaosCommand() *cli.Command {
 				Name:        "faults",
 				Destination: &options.FaultKinds,
 				Usage:       "inject only these `KINDS`",
-				DefaultText: "all",
+				DefaultText: "all but those of --slow-members",
 			},
 			cliutil.NewTextFlag("vanguards",
 				"`ADDRESSES` whose backing endorses a claim, or none (default: the agents)", &options.Vanguards),
@@ -52,6 +52,10 @@ func newChaosCommand() *cli.Command {
 			&cli.BoolFlag{
 				Name: "combined-attack", Destination: &options.HasCombinedAttack,
 				Usage: "add 50 identities with 20,000 roots, 200 pending epochs and 100,000 junk messages a minute",
+			},
+			&cli.BoolFlag{
+				Name: "slow-members", Destination: &options.HasSlowMembers,
+				Usage: "add the faults that make a minority's network, CPU, disk or applier slow",
 			},
 			&cli.BoolFlag{
 				Name:  "faulty-host",

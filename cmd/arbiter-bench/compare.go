@@ -19,7 +19,7 @@ func newCompareCommand() *cli.Command {
 			&cli.StringFlag{Name: "etcd", Value: "etcd", TakesFile: true, Usage: "`PATH` of the etcd server, or none"},
 			&cli.StringSliceFlag{
 				Name: "phases", Value: compare.DefaultPhases,
-				Usage: "comma-separated `NAMES` of the measurements; partition and snapshot measure only arbiter",
+				Usage: "comma-separated `NAMES` of the measurements; the others are slow, partition and snapshot",
 			},
 			&cli.Uint64Flag{Name: "seed", Value: 1, Destination: &options.Seed, Usage: "seed of the payloads"},
 			&cli.IntFlag{Name: "clients", Value: 256, Destination: &options.Clients, Usage: "concurrent requests"},

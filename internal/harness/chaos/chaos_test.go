@@ -40,6 +40,17 @@ func TestInvalidOptionsCreateNothing(t *testing.T) {
 	}
 }
 
+func TestSlowMemberFaultsRunOnlyOnRequest(t *testing.T) {
+	listSelected := func(options Options) []string {
+		schedules, err := selectSchedules(&options)
+		require.NoError(t, err)
+		return listKinds(slices.Concat(schedules...))
+	}
+	require.NotContains(t, listSelected(Options{}), "high_latency")
+	require.Subset(t, listSelected(Options{HasSlowMembers: true}), []string{"kill", "high_latency"})
+	require.Equal(t, []string{"high_latency"}, listSelected(Options{FaultKinds: []string{"high_latency"}}))
+}
+
 func TestDamageAlwaysChangesUsedBytes(t *testing.T) {
 	used := []byte("used")
 	for seed := range uint64(50) {

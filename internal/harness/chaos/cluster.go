@@ -160,8 +160,10 @@ func (c *cluster) createClients() error {
 func (c *cluster) listBondedAgents() []*devnet.Process { return slices.Concat(c.proposers, c.provers) }
 
 // findLeader returns nil unless a ready replica reports itself as the leader.
-func (c *cluster) findLeader(ctx context.Context) *host {
-	for _, h := range c.replicas {
+func (c *cluster) findLeader(ctx context.Context) *host { return findLeaderAmong(ctx, c.replicas) }
+
+func findLeaderAmong(ctx context.Context, hosts []*host) *host {
+	for _, h := range hosts {
 		if status, err := h.client.GetStatus(ctx); err == nil && status.Ready && status.Leader == h.Name {
 			return h
 		}

@@ -66,6 +66,15 @@
 //     treasury.
 //   - stolen_keys: A new vanguard and executor backs a wrong claim, and is revoked as compromised.
 //
+// The faults below run only with --slow-members, or if --faults names them. Each comes at once, rises for 3 s, or is on
+// for half of every 1.2 s. A healthy member must then lead, and the log has the time until one did.
+//
+//   - high_latency, low_bandwidth, packet_loss: A minority's links to the other voters have a round trip of 1.2 s,
+//     carry 16 KiB a second, or lose 20% of their transmissions.
+//   - cpu_starvation, sync_latency, slow_applier: A minority runs for 10 of every 200 ms, takes 1 s for each sync, or
+//     takes 100 ms to apply each entry.
+//   - rollup_high_latency, rollup_packet_loss, rollup_cpu_starvation: The same for the sequencer.
+//
 // During a fault of the agents' sources, each new epoch gets one wrong claim and no other attacker. The first three of
 // those faults disable every agent. They last longer than W if the deployment has vanguards and a fallback window of at
 // least 20 s (40 s under the combined attack). Otherwise they last at most W / 4, because safety then assumes a prover.

@@ -13,6 +13,9 @@ type fault struct {
 	appliesTo func(*Options) bool
 	// isExclusive suspends the other schedules, whose processes the fault also affects.
 	isExclusive bool
+	// isOptional keeps the fault out of a run that has neither Options.HasSlowMembers nor its kind. Each seed then
+	// draws the same faults as before this one existed.
+	isOptional bool
 }
 
 // Only replicaFaults can cost the arbiter its majority.
@@ -40,6 +43,12 @@ var replicaFaults = []fault{
 	{kind: "membership_change", inject: (*injector).replaceMember},
 	{kind: "leadership_transfer", inject: (*injector).transferLeadership},
 	{kind: "non_voter_failure", inject: (*injector).failNonVoter, appliesTo: (*Options).isNewDeployment},
+	newSlowReplicaFault("high_latency", addLatency),
+	newSlowReplicaFault("low_bandwidth", limitBandwidth),
+	newSlowReplicaFault("packet_loss", losePackets),
+	newSlowReplicaFault("cpu_starvation", starveCPU),
+	newSlowReplicaFault("sync_latency", delaySyncs),
+	newSlowReplicaFault("slow_applier", delayApplier),
 }
 
 var environmentFaults = []fault{
@@ -76,6 +85,9 @@ var rollupFaults = []fault{
 	{kind: "rollup_promotion", inject: (*injector).replaceIsolatedSequencer},
 	{kind: "sequencer_loss", inject: (*injector).loseSequencer},
 	{kind: "host_loss", inject: (*injector).loseHost, isExclusive: true},
+	newSlowSequencerFault("rollup_high_latency", addLatency),
+	newSlowSequencerFault("rollup_packet_loss", losePackets),
+	newSlowSequencerFault("rollup_cpu_starvation", starveCPU),
 }
 
 var bridgeFaults = []fault{
@@ -105,19 +117,22 @@ func listKinds(faults []fault) (kinds []string) {
 	return kinds
 }
 
-// selectFaults keeps the faults that apply to options and have one of the kinds. No kinds stands for all.
+// selectFaults keeps the faults that apply to options and have one of the kinds. No kinds stands for the default.
 func selectFaults(faults []fault, options *Options, kinds ...string) []fault {
 	return slices.DeleteFunc(slices.Clone(faults), func(candidate fault) bool {
 		if candidate.appliesTo != nil && !candidate.appliesTo(options) {
 			return true
 		}
-		return len(kinds) > 0 && !slices.Contains(kinds, candidate.kind) && candidate.kind != floodKind
+		if len(kinds) == 0 {
+			return candidate.isOptional && !options.HasSlowMembers
+		}
+		return !slices.Contains(kinds, candidate.kind) && candidate.kind != floodKind
 	})
 }
 
 // selectSchedules returns the lists of faults that run concurrently. The faults of one list run one at a time.
 func selectSchedules(options *Options) ([][]fault, error) {
-	available := listKinds(selectFaults(slices.Concat(allSchedules...), options))
+	available := listKinds(selectFaults(slices.Concat(allSchedules...), options, ListFaultKinds()...))
 	for _, kind := range options.FaultKinds {
 		if !slices.Contains(available, kind) {
 			return nil, fmt.Errorf("fault kind %q is unknown or does not apply to this run, expected one of %v",

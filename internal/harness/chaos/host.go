@@ -24,6 +24,8 @@ import (
 type hostConditions struct {
 	Disk        faultfs.Conditions `json:"disk"`
 	ClockOffset time.Duration      `json:"clockOffset"`
+	// ApplyDelay is added to the time that applying each log entry takes.
+	ApplyDelay time.Duration `json:"applyDelay"`
 	// Retention is read at the start of the process. Zero selects the default.
 	Retention storage.Retention `json:"retention"`
 }
@@ -91,7 +93,7 @@ func RunHost(ctx context.Context, config node.Config, runtime *service.Runtime) 
 		return err
 	}
 	runtime.FS = disk
-	var clockOffset atomic.Int64
+	var clockOffset, applyDelay atomic.Int64
 	applyConditions := func() (conditions hostConditions, err error) {
 		encoded, err := os.ReadFile(getConditionsPath(instanceDirectory))
 		if err == nil {
@@ -99,6 +101,7 @@ func RunHost(ctx context.Context, config node.Config, runtime *service.Runtime) 
 		}
 		disk.SetConditions(conditions.Disk)
 		clockOffset.Store(int64(conditions.ClockOffset))
+		applyDelay.Store(int64(conditions.ApplyDelay))
 		return conditions, err
 	}
 	initial, err := applyConditions()
@@ -114,7 +117,10 @@ func RunHost(ctx context.Context, config node.Config, runtime *service.Runtime) 
 	})
 	group.Go(func() error {
 		readClock := func() time.Time { return time.Now().Round(0).Add(time.Duration(clockOffset.Load())) }
-		environment := node.Environment{WallClock: readClock, Retention: initial.Retention}
+		environment := node.Environment{
+			WallClock: readClock, Retention: initial.Retention,
+			BeforeApply: func() { time.Sleep(time.Duration(applyDelay.Load())) },
+		}
 		return node.RunWith(ctx, config, runtime, environment)
 	})
 	return group.Wait()

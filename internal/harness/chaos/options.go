@@ -33,6 +33,8 @@ type Options struct {
 	FallbackWindow config.Duration
 	// HasCombinedAttack keeps 200 epochs pending, and adds junk and floods of wrong roots.
 	HasCombinedAttack bool
+	// HasSlowMembers adds the optional faults if FaultKinds is empty.
+	HasSlowMembers bool
 	// Binary is the arbiter program, which runs every service but the replicas.
 	Binary string
 	// OldBinary, if set, is the arbiter program of the previous release. It creates the deployment and runs every

@@ -120,18 +120,22 @@ func (i *injector) getRollupHead() (head protocol.Uint64) {
 	return head
 }
 
+func (c *cluster) checkSequencer(ctx context.Context, node *rollupNode) error {
+	nodes, err := group.RunCommand(ctx, node.PeerAddress, c.operator, group.Command{})
+	isSequencer := func(info group.NodeInfo) bool { return info.Name == node.Name && info.IsSequencer }
+	if err == nil && !slices.ContainsFunc(nodes, isSequencer) {
+		return errNotSequencer
+	}
+	return err
+}
+
 // findSequencer waits until a node reports itself as the sequencer. It returns any node if the run has ended.
 func (i *injector) findSequencer() *rollupNode {
 	sequencer := i.rollups[0]
 	i.waitUntil(func(ctx context.Context) error {
 		return i.callEachRollup(ctx, func(ctx context.Context, node *rollupNode) error {
-			nodes, err := group.RunCommand(ctx, node.PeerAddress, i.operator, group.Command{})
-			isSequencer := func(info group.NodeInfo) bool { return info.Name == node.Name && info.IsSequencer }
-			if err == nil && !slices.ContainsFunc(nodes, isSequencer) {
-				return errNotSequencer
-			}
 			sequencer = node
-			return err
+			return i.checkSequencer(ctx, node)
 		})
 	})
 	i.logger.Info("found the sequencer", "at", i.recorder.Now(), "name", sequencer.Name)

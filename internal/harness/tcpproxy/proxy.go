@@ -33,6 +33,7 @@ type Proxy struct {
 	workers  sync.WaitGroup
 	// maxPacketSize is 0 if there is no limit.
 	maxPacketSize atomic.Int64
+	extraDelay    atomic.Int64
 	lossPercent   atomic.Int64
 	// limiter is nil if the bandwidth is unlimited.
 	limiter atomic.Pointer[rate.Limiter]
@@ -54,9 +55,12 @@ func Listen(address, target string) (*Proxy, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start the proxy to %s: %w", target, err)
 	}
-	return Start(listener, func(ctx context.Context) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", target)
-	}), nil
+	return Start(listener, NewDialer(target)), nil
+}
+
+// NewDialer returns a function that connects to target over TCP.
+func NewDialer(target string) func(context.Context) (net.Conn, error) {
+	return func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", target) }
 }
 
 // Start starts a proxy that accepts from listener, which it closes, and relays to the connections that dial returns.
@@ -80,6 +84,9 @@ func (p *Proxy) Address() string { return p.listener.Addr().String() }
 
 // SetDelay sets the latency of each direction, so the round trip grows by twice the delay.
 func (p *Proxy) SetDelay(delay time.Duration) { p.delay.Store(int64(delay)) }
+
+// SetExtraDelay adds to the delay of SetDelay, for a fault that overlaps another.
+func (p *Proxy) SetExtraDelay(delay time.Duration) { p.extraDelay.Store(int64(delay)) }
 
 // SetBandwidth limits the total of all connections and both directions, which get equal shares. 0 removes the limit.
 func (p *Proxy) SetBandwidth(bytesPerSecond int) {
@@ -180,7 +187,7 @@ func (p *Proxy) readChunks(ctx context.Context, connection net.Conn, queue chan<
 }
 
 func (p *Proxy) drawDelay() time.Duration {
-	delay := time.Duration(p.delay.Load())
+	delay := time.Duration(p.delay.Load() + p.extraDelay.Load())
 	for timeout := retransmissionTimeout; rand.Int64N(100) < p.lossPercent.Load(); timeout *= 2 {
 		delay += timeout
 	}

@@ -215,6 +215,11 @@ func (c *Cluster) proxyLinks(roundTrip time.Duration) (err error) {
 	return err
 }
 
+// ListPeerProxies returns the proxies of the links from and to replica. It needs Options.HasPeerProxies.
+func (c *Cluster) ListPeerProxies(replica *devnet.Process) []*tcpproxy.Proxy {
+	return c.peerProxies[replica]
+}
+
 // IsolateReplica silently blocks all traffic between replica and its peers. It needs Options.HasPeerProxies.
 func (c *Cluster) IsolateReplica(replica *devnet.Process) {
 	for _, proxy := range c.peerProxies[replica] {

@@ -10,6 +10,7 @@ import (
 	"arbiter/internal/agent"
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/ops/devnet"
 	"arbiter/protocol"
 )
@@ -107,6 +108,10 @@ func (s *arbiterSystem) readCheckpoints(
 }
 
 func (s *arbiterSystem) getReplicas() []*devnet.Process { return s.cluster.Replicas }
+
+func (s *arbiterSystem) listLinks(replica int) []*tcpproxy.Proxy {
+	return s.cluster.ListPeerProxies(s.cluster.Replicas[replica])
+}
 
 func (s *arbiterSystem) findLeader(ctx context.Context) (int, error) {
 	leader, err := s.cluster.FindLeader(ctx)

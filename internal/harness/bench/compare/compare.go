@@ -26,11 +26,11 @@ const (
 	phaseTimeout          = 10 * time.Minute
 )
 
-// AllPhases names the measurements: 2 KB writes and reads, 115 KB writes, three kinds of failover, and a majority that
-// must install a snapshot. The last two measure only arbiter.
-var AllPhases = []string{"small", "large", "kill", "pause", "partition", "snapshot"}
+// AllPhases names the measurements: 2 KB writes and reads, 115 KB writes, three kinds of failover, a majority that
+// must install a snapshot, and a slow leader. partition and snapshot measure only arbiter.
+var AllPhases = []string{"small", "large", "kill", "pause", "partition", "snapshot", "slow"}
 
-// DefaultPhases are those that measure both systems.
+// DefaultPhases run unless others are selected.
 var DefaultPhases = AllPhases[:4]
 
 // Options configures a comparison. `arbiter-bench compare --help` explains each field under the name of its flag.
@@ -79,6 +79,8 @@ type Figures struct {
 	ReadP99Ms             float64 `json:"readP99Ms"`
 	ReadCPUMicros         int     `json:"readCpuMicros"`
 	Failovers
+	// SlowLeaders maps the name of each fault to its result.
+	SlowLeaders map[string]SlowLeader `json:"slowLeaders,omitzero"`
 }
 
 // Failovers are the medians of the trials, and each trial's figure.
@@ -126,7 +128,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 
 func (c *comparison) runPhase(ctx context.Context, phase string) (err error) {
 	report := &c.report
-	arbiter := systemUnderTest{"arbiter", c.newArbiterStarter(phase == "partition")}
+	hasPeerProxies := phase == "partition" || phase == "slow"
+	arbiter := systemUnderTest{"arbiter", c.newArbiterStarter(hasPeerProxies)}
 	switch phase {
 	case "partition":
 		report.PartitionTrialsMs, err = c.runFailoverTrials(ctx, arbiter, isolateReplica)
@@ -144,7 +147,8 @@ func (c *comparison) runPhase(ctx context.Context, phase string) (err error) {
 	}
 	hasEtcd := c.EtcdBinary != ""
 	if hasEtcd {
-		if err := c.measurePhase(ctx, phase, systemUnderTest{"etcd", c.newEtcdStarter(0)}, &report.Etcd); err != nil {
+		etcd := systemUnderTest{"etcd", c.newEtcdStarter(0, hasPeerProxies)}
+		if err := c.measurePhase(ctx, phase, etcd, &report.Etcd); err != nil {
 			return err
 		}
 	}
@@ -152,12 +156,19 @@ func (c *comparison) runPhase(ctx context.Context, phase string) (err error) {
 	if err != nil || !hasEtcd {
 		return err
 	}
-	tunedEtcd := systemUnderTest{"etcd with arbiter's timeouts", c.newEtcdStarter(replica.DefaultElectionTimeout)}
+	tunedEtcd := systemUnderTest{
+		"etcd with arbiter's timeouts", c.newEtcdStarter(replica.DefaultElectionTimeout, false),
+	}
 	return c.measureFailovers(ctx, phase, tunedEtcd, &report.EtcdWithArbiterTimeouts)
 }
 
-func (c *comparison) measurePhase(ctx context.Context, phase string, subject systemUnderTest, figures *Figures) error {
+func (c *comparison) measurePhase(
+	ctx context.Context, phase string, subject systemUnderTest, figures *Figures,
+) (err error) {
 	switch phase {
+	case "slow":
+		figures.SlowLeaders, err = c.measureSlowLeaders(ctx, subject)
+		return err
 	case "small":
 		return c.measureSmallPayloads(ctx, subject, figures)
 	case "large":

@@ -69,7 +69,37 @@ func TestArbiterKeepsWritesAcrossAPartition(t *testing.T) {
 func TestEtcdKeepsWritesAcrossAFailover(t *testing.T) {
 	c := newComparison()
 	c.EtcdBinary = programtest.FindProgram(t, "etcd")
-	checkSystem(t, c, c.newEtcdStarter(0), killReplica)
+	checkSystem(t, c, c.newEtcdStarter(0, false), killReplica)
+}
+
+func TestEtcdLinksCarryAllTrafficOfAMember(t *testing.T) {
+	c := newComparison()
+	c.EtcdBinary = programtest.FindProgram(t, "etcd")
+	running, err := c.newEtcdStarter(0, true)(t.Context(), t.TempDir(), workloadSize{reservedWriteCount, 2})
+	require.NoError(t, err)
+	defer running.destroy()
+	leader, err := running.findLeader(t.Context())
+	require.NoError(t, err)
+	for _, link := range running.listLinks(leader) {
+		link.SetBlocked(true)
+	}
+	_, err = waitForNextWrite(t.Context(), running, leader, time.Now())
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.Error(t, sendNextWrite(ctx, running, leader))
+}
+
+func TestArbiterKeepsWritesBesideASlowLeader(t *testing.T) {
+	c := newComparison()
+	c.ArbiterBinary, c.Clients = devnettest.GetBinary(t), 2
+	running, err := c.newArbiterStarter(true)(t.Context(), t.TempDir(), workloadSize{reservedWriteCount, 2})
+	require.NoError(t, err)
+	defer running.destroy()
+	result, err := c.runSlowLeaderTrial(t.Context(), running, time.Second, slowFaults[0].inject)
+	require.NoError(t, err)
+	require.Positive(t, result.MaxMs)
+	require.NoError(t, verifyWrites(t.Context(), running))
 }
 
 func TestReleaseBinaryDoesNotLinkTheEtcdClient(t *testing.T) {

@@ -12,6 +12,10 @@
 // while one follower is down, and then kills the other and starts the first, which must install a snapshot before any
 // write commits.
 //
+// The phase slow measures both systems through proxies, with all clients on the two followers. After 1 s the leader
+// gets a fault for 6 s, or until the writes are exhausted: a round trip of 1.2 s (at once, rising for 3 s, or in half of
+// every 1.2 s), links of 10 Mbit/s, 20% loss, 5% of the time on a CPU, or syncs of 300 ms. The last needs strace.
+//
 // The report has these fields for each system:
 //
 //   - writesPerSecond, writeP99Ms, writeCpuMicros: throughput, latency, and CPU time of all replicas per request.
@@ -21,6 +25,8 @@
 //   - failoverMs, failoverTrialsMs: median and each trial: SIGKILL of the leader under full load, to the first
 //     acknowledgement of a later write.
 //   - pausedFailoverMs, pausedFailoverTrialsMs: the same with SIGSTOP, which closes no connection.
+//   - slowLeaders: for each fault, the throughput before and during it, and the latencies of the writes that were in
+//     flight during it. The clients are closed-loop, so one short stall shows in maxMs and not in p99Ms.
 //
 // During a failover, a new write goes to a surviving replica every 2 ms, so the figure contains no client timeout.
 // etcdWithArbiterTimeouts has the failover fields for etcd with arbiter's default election timeout.

@@ -15,6 +15,7 @@ import (
 	"go.uber.org/zap"
 
 	"arbiter/internal/agent"
+	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/protocol"
@@ -32,10 +33,12 @@ type etcdSystem struct {
 	processes   []*devnet.Process
 	connections []*etcd.Client
 	workload    *workload
+	// links is nil without proxies.
+	links *etcdLinks
 }
 
 // newEtcdStarter starts etcd with its defaults, except for a larger quota and a non-zero electionTimeout.
-func (c *comparison) newEtcdStarter(electionTimeout time.Duration) startFunc {
+func (c *comparison) newEtcdStarter(electionTimeout time.Duration, hasPeerProxies bool) startFunc {
 	command := []string{c.EtcdBinary, fmt.Sprint("--quota-backend-bytes=", etcdQuotaBytes)}
 	if timeoutMs := electionTimeout.Milliseconds(); timeoutMs > 0 {
 		command = append(command, fmt.Sprint("--election-timeout=", timeoutMs),
@@ -47,7 +50,7 @@ func (c *comparison) newEtcdStarter(electionTimeout time.Duration) startFunc {
 			Genesis: protocol.Genesis{BlocksPerEpoch: protocol.Uint64(size.segmentCount), BlocksPerSegment: 1},
 		}
 		s := &etcdSystem{directory: directory, workload: newWorkload(c.Seed, domain, new(agent.Claim), size.writeCount)}
-		err := s.startProcesses(command)
+		err := s.startProcesses(command, hasPeerProxies)
 		if err == nil {
 			err = s.connectClients(ctx, c.Connections)
 		}
@@ -72,23 +75,31 @@ func findFreeAddresses(count int) (addresses []string, err error) {
 	return addresses, nil
 }
 
-func (s *etcdSystem) startProcesses(command []string) error {
+func (s *etcdSystem) startProcesses(command []string, hasPeerProxies bool) error {
 	addresses, err := findFreeAddresses(2 * replicaCount)
 	if err != nil {
 		return err
+	}
+	advertised := slices.Clone(addresses[replicaCount:])
+	if hasPeerProxies {
+		if s.links, err = startEtcdLinks(advertised); err != nil {
+			return err
+		}
+		for index, listener := range s.links.listeners {
+			advertised[index] = listener.Addr().String()
+		}
 	}
 	var members []string
 	for index := range replicaCount {
 		name := fmt.Sprint("etcd-", index+1)
 		instance := &deployment.Instance{
-			Name: name, Directory: filepath.Join(s.directory, name), RPCAddress: addresses[2*index],
-			PeerAddress: addresses[2*index+1],
+			Name: name, Directory: filepath.Join(s.directory, name), RPCAddress: addresses[index],
+			PeerAddress: addresses[replicaCount+index],
 		}
 		s.processes = append(s.processes, devnet.NewProcess(instance))
-		members = append(members, name+"=http://"+instance.PeerAddress)
+		members = append(members, name+"=http://"+advertised[index])
 	}
-	for _, process := range s.processes {
-		peerURL := "http://" + process.PeerAddress
+	for index, process := range s.processes {
 		process.Command = append(
 			slices.Clone(command),
 			"--name",
@@ -100,9 +111,9 @@ func (s *etcdSystem) startProcesses(command []string) error {
 			"--advertise-client-urls",
 			process.GetRPCURL(),
 			"--listen-peer-urls",
-			peerURL,
+			"http://"+process.PeerAddress,
 			"--initial-advertise-peer-urls",
-			peerURL,
+			"http://"+advertised[index],
 			"--initial-cluster",
 			strings.Join(members, ","),
 		)
@@ -130,12 +141,17 @@ func (s *etcdSystem) connectClients(ctx context.Context, count int) error {
 
 func (s *etcdSystem) getReplicas() []*devnet.Process { return s.processes }
 
+func (s *etcdSystem) listLinks(replica int) []*tcpproxy.Proxy { return s.links.listLinks(replica) }
+
 func (s *etcdSystem) destroy() {
 	for _, connection := range s.connections {
 		_ = connection.Close() // It always reports its own cancellation.
 	}
 	for _, process := range s.processes {
 		process.Kill()
+	}
+	if s.links != nil {
+		s.links.close()
 	}
 	_ = os.RemoveAll(s.directory) // The owner of the parent directory reports what is left.
 }

@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/agent"
 	"arbiter/internal/harness/adversary"
+	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/ops/devnet"
 	"arbiter/protocol"
 )
@@ -30,6 +31,8 @@ type system interface {
 	listKeys(ctx context.Context, connection int) (map[protocol.Hash]bool, error)
 	readCheckpoints(ctx context.Context, connection int, key protocol.Hash) ([]protocol.Hash, error)
 	getReplicas() []*devnet.Process
+	// listLinks returns the proxies from and to a replica. The system must have been started with them.
+	listLinks(replica int) []*tcpproxy.Proxy
 	// findLeader returns an index into getReplicas.
 	findLeader(ctx context.Context) (int, error)
 	// destroy kills the processes and deletes their data.
