@@ -29,7 +29,8 @@ const (
 	delayDrainFactor = 10
 	// A complaint is repeated at each tick, and counts for complaintTicks.
 	complaintTicks = 4
-	// A successor has done better once it has had under half of its predecessor's latency for improvementDuration.
+	// A successor has done better once, for improvementDuration, it has not been much slower than the others and
+	// has had under half of its predecessor's latency.
 	improvementDuration = 500 * time.Millisecond
 )
 
@@ -74,7 +75,7 @@ type slowLeaderDetector struct {
 	last dismissal
 	// ignoresUntil is when this member follows the leader of last.term again, unless another has been elected.
 	ignoresUntil time.Duration
-	// unimprovedAt is the last time at which no leader had under half of last.latency.
+	// unimprovedAt is the last time at which no leader was doing better than the dismissed one.
 	unimprovedAt time.Duration
 }
 
@@ -96,7 +97,7 @@ func (d *slowLeaderDetector) tick() {
 		clear(d.complainedAt)
 		return
 	}
-	d.forgetDismissalIfImproved(latency)
+	d.forgetDismissalIfImproved(latency, current)
 	isTolerated := d.last.isRepeated && latency <= 2*d.last.latency+latencyTolerance
 	canReplace := hasAlternative && !d.isEarlierRelease(status.Lead) && d.checkServing() == nil
 	switch {
@@ -134,8 +135,8 @@ func (d *slowLeaderDetector) addDelay(latency time.Duration) bool {
 	return d.delay == timeout || (d.delay >= delayLimit && d.elector.silentTickCount <= 2*heartbeatTicks)
 }
 
-func (d *slowLeaderDetector) forgetDismissalIfImproved(latency time.Duration) {
-	if 2*latency >= d.last.latency {
+func (d *slowLeaderDetector) forgetDismissalIfImproved(latency, reference time.Duration) {
+	if 2*latency >= d.last.latency || isMuchSlower(latency, reference) {
 		d.unimprovedAt = d.node.now
 	} else if d.node.now-d.unimprovedAt >= improvementDuration {
 		d.last = dismissal{term: d.last.term}
