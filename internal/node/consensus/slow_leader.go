@@ -236,7 +236,8 @@ func (d *slowLeaderDetector) transferToBestVoter() {
 	}
 	var bestID, bestMatch uint64
 	d.node.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if latency, isReady := latencies[id]; isReady && !isMuchSlower(latency, fastest) && progress.Match >= bestMatch {
+		latency, isReady := latencies[id]
+		if isReady && !isMuchSlower(latency, fastest) && progress.Match >= bestMatch {
 			bestID, bestMatch = id, progress.Match
 		}
 	})

@@ -95,7 +95,8 @@ func (n *Incarnation) askWitnesses(ctx context.Context, earlyAnswers map[uint64]
 			if !isAsked[peer.ID] {
 				isAsked[peer.ID] = true
 				requests.Go(func() {
-					early, isReachable := earlyAnswers[peer.ID], func() bool { return d.peers.GetStatus(peer.ID) != nil }
+					early := earlyAnswers[peer.ID]
+					isReachable := func() bool { return d.peers.GetStatus(peer.ID) != nil }
 					if early == nil || isReachable() || <-early || isReachable() {
 						n.askWitness(ctx, peer, retryDeadline)
 					}

@@ -68,7 +68,7 @@ func (n *testNode) measureLostTime(run func()) time.Duration {
 	return time.Since(start) - fromMilliseconds(endMs-startMs)
 }
 
-// transferLeadership waits for most of the interval between two entries first, which is the time that a change can lose.
+// transferLeadership waits for most of the interval between two entries first, which a change can lose.
 func (c *testCluster) transferLeadership() {
 	time.Sleep(timeEntryInterval - 10*time.Millisecond)
 	leader, others := c.findLeader()

@@ -13,8 +13,8 @@
 // write commits.
 //
 // The phase slow measures both systems through proxies, with all clients on the two followers. After 1 s the leader
-// gets a fault for 6 s, or until the writes are exhausted: a round trip of 1.2 s (at once, rising for 3 s, or in half of
-// every 1.2 s), links of 10 Mbit/s, 20% loss, 5% of the time on a CPU, or syncs of 300 ms. The last needs strace.
+// gets a fault for 6 s, or until the writes are exhausted: a round trip of 1.2 s (at once, rising for 3 s, or in half
+// of every 1.2 s), links of 10 Mbit/s, 20% loss, 5% of the time on a CPU, or syncs of 300 ms. The last needs strace.
 //
 // The report has these fields for each system:
 //

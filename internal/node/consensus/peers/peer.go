@@ -15,8 +15,8 @@ import (
 
 const (
 	pingInterval = 100 * time.Millisecond
-	// unreadyPingInterval applies while either end is not ready. A replica needs an answer to become ready, and log time
-	// can be stopped until the leader sees that change.
+	// unreadyPingInterval applies while either end is not ready. A replica needs an answer to become ready, and log
+	// time can be stopped until the leader sees that change.
 	unreadyPingInterval = 10 * time.Millisecond
 	// maxUninterruptedPing covers the two round trips of 80 ms from a connection's certificate to its first answer.
 	maxUninterruptedPing = 200 * time.Millisecond
