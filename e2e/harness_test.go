@@ -45,7 +45,8 @@ func startHarness(t *testing.T, options deployment.Options, services ...deployme
 	t.Parallel()
 	h := &harness{Devnet: devnettest.OpenDevnet(t, options), t: t, ctx: newHangContext(t)}
 	var err error
-	h.rollup, err = opstack.NewClient(h.GetNetwork().RollupURL, &h.Domain.Genesis)
+	h.rollup, err = opstack.NewDeploymentClient(
+		[]string{h.GetNetwork().RollupURL}, h.GetEndpoints().ArbiterCA, &h.Domain.Genesis)
 	require.NoError(t, err)
 	t.Cleanup(h.rollup.Close)
 	require.NoError(t, h.Start(h.ctx, services...))

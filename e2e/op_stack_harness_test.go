@@ -66,7 +66,7 @@ func newNetworkHarness(ctx context.Context, t *testing.T, network *devnet.Devnet
 }
 
 func (h *harness) connectRollup(urls ...string) *opstack.Client {
-	rollup, err := opstack.NewFailoverClient(urls, &h.Domain.Genesis)
+	rollup, err := opstack.NewDeploymentClient(urls, h.GetEndpoints().ArbiterCA, &h.Domain.Genesis)
 	require.NoError(h.t, err)
 	h.t.Cleanup(rollup.Close)
 	return rollup

@@ -185,7 +185,7 @@ func (o *operator) reloadManifest() {
 	if o.Chain != nil {
 		return // network.toml does not publish the nodes of an existing chain.
 	}
-	o.rollup, err = opstack.NewFailoverClient(o.GetNetwork().GetRollupURLs(), &o.Domain.Genesis)
+	o.rollup, err = opstack.NewDeploymentClient(o.GetNetwork().GetRollupURLs(), o.GetEndpoints().ArbiterCA, &o.Domain.Genesis)
 	require.NoError(o.t, err)
 	o.t.Cleanup(o.rollup.Close)
 }

@@ -19,7 +19,6 @@ after a redirect.
 **Cost.** A new service has no priority at a node of an earlier release. The documented upgrade restarts the rollup nodes first.
 The first request after a clock's jump has none either. A recorded ticket is good for one request at each other node.
 
-**What remains.** Answers are not authenticated. `TestClientRefusesAnAnswerThatWasChangedInTransit` shows that, and is expected to
-fail. A MAC or TLS under the token would make a wrong token an outage, but it is promised to count as public, which lets the hosts
-change it in turn. A fallback for that case would void the check. TLS from the deployment's authority needs new settings in every
-service and for outsiders. Until then, an `https` URL through a proxy on the node's host protects the answers.
+**What remained.** Answers were not authenticated. A MAC or TLS under the token would make a wrong token an outage, but it is promised to
+count as public, which lets the hosts change it in turn. A fallback for that case would void the check. [rollup-tls.md](rollup-tls.md)
+has the fix.

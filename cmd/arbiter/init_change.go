@@ -50,7 +50,7 @@ func changeDeployment(ctx context.Context, command *cli.Command, flagName string
 		if err != nil {
 			return nil, err
 		}
-		change, err := editDeployment(command, staged, flagName)
+		change, err := editDeployment(ctx, command, staged, flagName)
 		if err != nil {
 			return nil, err
 		}
@@ -70,7 +70,9 @@ func changeDeployment(ctx context.Context, command *cli.Command, flagName string
 	return printChange(command, loaded, change)
 }
 
-func editDeployment(command *cli.Command, staged *deployment.Deployment, flagName string) (*deployment.Change, error) {
+func editDeployment(
+	ctx context.Context, command *cli.Command, staged *deployment.Deployment, flagName string,
+) (*deployment.Change, error) {
 	if err := registerRollupNode(command, staged, flagName); err != nil {
 		return nil, err
 	}
@@ -81,7 +83,7 @@ func editDeployment(command *cli.Command, staged *deployment.Deployment, flagNam
 		}
 		return change, err
 	}
-	change, err := applyChangeFlag(staged, flagName, command.String(flagName))
+	change, err := applyChangeFlag(ctx, staged, flagName, command.String(flagName))
 	if err == nil && command.Bool("compromised") {
 		err = staged.MarkCompromised(change)
 	}
@@ -131,14 +133,16 @@ func printChange(command *cli.Command, loaded *deployment.Deployment, change *de
 	return nil
 }
 
-func applyChangeFlag(loaded *deployment.Deployment, flagName, value string) (*deployment.Change, error) {
+func applyChangeFlag(
+	ctx context.Context, loaded *deployment.Deployment, flagName, value string,
+) (*deployment.Change, error) {
 	switch flagName {
 	case "add-non-voting-node":
 		return loaded.AddUnlistedNode(value, true)
 	case "remove":
 		return loaded.RemoveInstance(value)
 	case "upgrade":
-		return loaded.Upgrade()
+		return loaded.UpgradeRunning(ctx)
 	case "replace-host":
 		oldHost, newHost, isPair := strings.Cut(value, "=")
 		if !isPair {

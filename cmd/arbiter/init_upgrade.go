@@ -80,9 +80,13 @@ func readVotersHistory(
 	for index := range endpoints.ArbiterURLs {
 		voters = append(voters, arbiter.SingleAttempt(index))
 	}
+	dialer, err := opstack.LoadDialer(network.ArbiterCA)
+	if err != nil {
+		return err
+	}
 	var nodes []reconcile.RootSource
 	for _, url := range opstack.RemoveDuplicateURLs(append(loaded.GetChainURLs(), network.GetRollupURLs()...)) {
-		node := opstack.NewNode(url, &domain.Genesis)
+		node := dialer.NewNode(url, &domain.Genesis)
 		defer node.Close()
 		nodes = append(nodes, node)
 	}

@@ -191,7 +191,7 @@ func (s *l1Session) newRollupClient() (*opstack.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return opstack.NewFailoverClient(findRollupURLs(s.command, network), &s.domain.Genesis)
+	return opstack.NewDeploymentClient(findRollupURLs(s.command, network), network.ArbiterCA, &s.domain.Genesis)
 }
 
 func (s *l1Session) close() {

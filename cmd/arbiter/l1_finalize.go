@@ -35,7 +35,7 @@ func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contrac
 	if err != nil {
 		return err
 	}
-	rollup, err := opstack.NewFailoverClient(network.GetL2URLs(), &s.domain.Genesis)
+	rollup, err := opstack.NewDeploymentClient(network.GetL2URLs(), network.ArbiterCA, &s.domain.Genesis)
 	if err != nil {
 		return err
 	}

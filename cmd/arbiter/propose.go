@@ -98,7 +98,7 @@ func loadCheckpoints(
 	if epoch.InputsRoot == nil {
 		return nil, protocol.Errorf(protocol.ReasonEpochNotSealed, "epoch %d has no seal yet", epoch.Epoch)
 	}
-	rollup, err := opstack.NewFailoverClient(urls, &domain.Genesis)
+	rollup, err := opstack.NewDeploymentClient(urls, network.ArbiterCA, &domain.Genesis)
 	if err != nil {
 		return nil, err
 	}

@@ -58,7 +58,11 @@ func New(c Config, identity protocol.DigestSigner, runtime *service.Runtime) (*A
 		return nil, err
 	}
 	a := &Agent{Domain: domain, Logger: runtime.Logger, FS: runtime.FS, runtime: runtime, signers: c.Signers}
-	a.Rollup, err = opstack.NewFailoverClient(c.GetRollupURLs(), &domain.Genesis)
+	dialer, err := opstack.LoadDialer(c.ArbiterCA)
+	if err != nil {
+		return nil, fmt.Errorf("arbiter_ca: %w", err)
+	}
+	a.Rollup, err = dialer.NewClient(c.GetRollupURLs(), &domain.Genesis)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +77,7 @@ func New(c Config, identity protocol.DigestSigner, runtime *service.Runtime) (*A
 	a.replicas = connect.ListReplicas(a.Arbiter, c.ArbiterURLs)
 	var nodes []RollupNode
 	for _, url := range c.GetRollupURLs() {
-		node := opstack.NewNode(url, &domain.Genesis)
+		node := dialer.NewNode(url, &domain.Genesis)
 		a.trackerNodes = append(a.trackerNodes, node)
 		nodes = append(nodes, node)
 	}

@@ -96,7 +96,7 @@ func withFollower(
 		}
 	}
 	for _, url := range settings.RollupURLs {
-		node, err := opstack.NewClient(url, &domain.Genesis)
+		node, err := opstack.NewDeploymentClient([]string{url}, settings.ArbiterCA, &domain.Genesis)
 		if err != nil {
 			return err
 		}

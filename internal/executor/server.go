@@ -120,6 +120,9 @@ func newHandler(
 		Domain: domain, URLs: settings.getRollupURLs(), SlotCount: settings.Slots, Identity: identity,
 		Logger: runtime.Logger,
 	}
+	if options.TLS, err = pki.LoadRollupClientConfig(settings.ArbiterCA); err != nil {
+		return nil, nil, fmt.Errorf("arbiter_ca: %w", err)
+	}
 	directory := string(settings.CacheDir)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		runtime.Logger.Warn("cache_dir is unusable, so every job downloads its data", "error", err)

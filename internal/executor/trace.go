@@ -41,7 +41,7 @@ type traceReader struct {
 }
 
 func newTraceReader(settings *Config, genesis *protocol.Genesis, layout fleet.Layout) (*traceReader, error) {
-	nodes, err := opstack.NewFailoverClient(settings.getRollupURLs(), genesis)
+	nodes, err := opstack.NewDeploymentClient(settings.getRollupURLs(), settings.ArbiterCA, genesis)
 	r := &traceReader{
 		genesis: genesis, nodes: nodes, attests: settings.ProofSystem == Attestation,
 		traces: lru.NewCache[[2]protocol.Uint64, fleet.Trace](retainedTraceCount),

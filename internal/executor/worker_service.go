@@ -94,14 +94,19 @@ func (p *workerProcess) openBackend(
 	urls := slices.Clone(settings.RollupURLs)
 	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
 	if settings.ProofSystem == Attestation {
-		reader, err := newTraceReader(&Config{RollupURLs: urls, ProofSystem: Attestation}, &domain.Genesis, layout)
+		nodes := &Config{Endpoints: settings.Endpoints, RollupURLs: urls, ProofSystem: Attestation}
+		reader, err := newTraceReader(nodes, &domain.Genesis, layout)
 		if err != nil {
 			return nil, nil, err
 		}
 		return newAttestation(reader, runtime.Logger), reader.nodes.Close, nil
 	}
+	tlsConfig, err := pki.LoadRollupClientConfig(settings.ArbiterCA)
+	if err != nil {
+		return nil, nil, fmt.Errorf("arbiter_ca: %w", err)
+	}
 	p.data, err = openSegmentData(ctx, settings.getDataSettings(), witness.Options{
-		Domain: domain, URLs: urls, IsWorker: true, SlotCount: settings.Slots, Identity: identity,
+		Domain: domain, URLs: urls, TLS: tlsConfig, IsWorker: true, SlotCount: settings.Slots, Identity: identity,
 		CacheDirectory: string(settings.DataDir), CacheEpochs: maxCacheEpochs, Logger: runtime.Logger,
 	}, runtime)
 	if err != nil {

@@ -23,6 +23,7 @@ type Config struct {
 	Genesis config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
 	DataDir config.Path `toml:"data_dir" comment:"Directory for the unpaid withdrawals and today's fees. Without it, the finalizer lists all withdrawals again."`
 	L2URLs  []string    `toml:"l2_urls" comment:"Nodes that serve the rollup's eth_getLogs and eth_getProof: rollup nodes, or an OP Stack chain's execution clients."`
+	L2CA    config.Path `toml:"l2_ca" comment:"CA certificate for https in l2_urls, beside the system's roots."`
 	l1.Location
 	FirstL2Block  uint64          `toml:"first_l2_block" comment:"Withdrawals of earlier L2 blocks are left to their users. 0 selects the block after the anchor, and needs a genesis with a vault."`
 	MinValue      config.Amount   `toml:"min_value" comment:"A withdrawal of less ETH is left to its user, unless tokens lists its token."`

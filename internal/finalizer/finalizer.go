@@ -100,7 +100,7 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 	if err != nil {
 		return err
 	}
-	rollup, err := opstack.NewFailoverClient(c.L2URLs, &domain.Genesis)
+	rollup, err := opstack.NewDeploymentClient(c.L2URLs, c.L2CA, &domain.Genesis)
 	if err != nil {
 		return err
 	}

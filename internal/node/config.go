@@ -40,16 +40,10 @@ type Config struct {
 	service.Settings
 	Key    keys.File         `toml:"key" comment:"Key that signs root certificates."`
 	TLS    pki.Files         `toml:"tls" comment:"Replica certificate for peer_listen."`
-	RPCTLS PublicTLS         `toml:"rpc_tls" comment:"Set both files to serve the public API over TLS."`
+	RPCTLS pki.PublicFiles   `toml:"rpc_tls" comment:"Set both files to serve the public API over TLS."`
 	Peers  map[string]string `toml:"peers" comment:"host:port at which this replica dials each other one. An entry overrides the membership's address."`
 
 	Dashboard dashboard.Config `toml:"dashboard"`
-}
-
-// PublicTLS refers to the certificate of the public API.
-type PublicTLS struct {
-	Cert config.Path `toml:"cert" comment:"PEM certificate chain."`
-	Key  config.Path `toml:"key" comment:"PEM private key."`
 }
 
 // DefaultConfig returns the values of omitted keys.
@@ -129,10 +123,7 @@ func (c *Config) Validate() error {
 	if c.PrivateListen != "" {
 		failures = append(failures, config.CheckAddress("private_listen", c.PrivateListen))
 	}
-	if c.RPCTLS != (PublicTLS{}) {
-		failures = append(failures, config.CheckRequired("rpc_tls.cert", c.RPCTLS.Cert))
-		failures = append(failures, config.CheckRequired("rpc_tls.key", c.RPCTLS.Key))
-	}
+	failures = append(failures, c.RPCTLS.Validate("rpc_tls"))
 	if len(c.Governors) > 0 || c.GovernorThreshold > 0 {
 		failures = append(failures, c.validateGovernors())
 	}

@@ -45,9 +45,14 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	if err != nil {
 		return err
 	}
+	rollupDialer, err := opstack.LoadDialer(c.TLS.CA)
+	if err != nil {
+		return fmt.Errorf("tls.ca: %w", err)
+	}
+	c.Dashboard.RollupTLS = rollupDialer.TLS
 	options.RootCheck.IsDisabled = c.UnsafeSkipRootCheck
 	if len(c.RollupURLs) > 0 && !c.UnsafeSkipRootCheck {
-		nodes, err := opstack.NewFailoverClient(c.RollupURLs, &options.Domain.Genesis)
+		nodes, err := rollupDialer.NewClient(c.RollupURLs, &options.Domain.Genesis)
 		if err != nil {
 			return fmt.Errorf("rollup_urls: %w", err)
 		}
@@ -59,12 +64,10 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 		BandwidthMbps: c.PublicBandwidthMbps,
 		Logger:        runtime.Logger, Registerer: runtime.Registry,
 	}
-	if c.RPCTLS != (PublicTLS{}) {
-		pair, err := pki.LoadKeyPair(string(c.RPCTLS.Cert), string(c.RPCTLS.Key))
-		if err != nil {
-			return fmt.Errorf("rpc_tls: %w", err)
-		}
-		apiOptions.TLS = &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}
+	if pair, err := c.RPCTLS.Load(); err != nil {
+		return fmt.Errorf("rpc_tls: %w", err)
+	} else if pair != nil {
+		apiOptions.TLS = &tls.Config{Certificates: []tls.Certificate{*pair}, MinVersion: tls.VersionTLS12}
 	}
 	peerListener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.PeerListen)
 	if err != nil {

@@ -40,16 +40,9 @@ func NewClient(url string, genesis *protocol.Genesis) (*Client, error) {
 	return NewFailoverClient([]string{url}, genesis)
 }
 
-// NewFailoverClient returns a client for the nodes at urls, which need not be running yet.
+// NewFailoverClient is NewClient of the zero Dialer.
 func NewFailoverClient(urls []string, genesis *protocol.Genesis) (*Client, error) {
-	if len(urls) == 0 || slices.Contains(urls, "") {
-		return nil, errors.New("a rollup node URL is required")
-	}
-	c := &Client{genesis: genesis}
-	for _, url := range RemoveDuplicateURLs(urls) {
-		c.nodes = append(c.nodes, NewNode(url, genesis))
-	}
-	return c, nil
+	return Dialer{}.NewClient(urls, genesis)
 }
 
 // Close releases the connections.

@@ -2,6 +2,7 @@ package opstack
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -39,8 +40,9 @@ type connection struct {
 
 type requestFunc func(context.Context, *rpc.Client) error
 
-func newConnection(url string) *connection {
+func newConnection(url string, tlsConfig *tls.Config) *connection {
 	transport := httpconn.NewTransport()
+	transport.TLSClientConfig = tlsConfig.Clone()
 	transport.MaxIdleConnsPerHost = maxConcurrency
 	transport.TLSHandshakeTimeout = maxTimeout
 	return &connection{url: url, transport: transport, timeout: minTimeout}

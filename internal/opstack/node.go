@@ -20,12 +20,8 @@ type Node struct {
 	idleReader chan *epochReader
 }
 
-// NewNode returns a client for the node at url, which need not be running yet.
-func NewNode(url string, genesis *protocol.Genesis) *Node {
-	n := &Node{connection: newConnection(url), genesis: genesis, idleReader: make(chan *epochReader, 1)}
-	n.idleReader <- &epochReader{node: n, outputs: newOutputCache(n)}
-	return n
-}
+// NewNode is NewNode of the zero Dialer.
+func NewNode(url string, genesis *protocol.Genesis) *Node { return Dialer{}.NewNode(url, genesis) }
 
 // Close releases the connections.
 func (n *Node) Close() { n.close() }

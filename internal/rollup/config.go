@@ -32,6 +32,7 @@ type Config struct {
 	EpochInterval  config.Duration    `toml:"epoch_interval" comment:"Time in which the sequencer produces the blocks of one epoch. 0s is as fast as possible."`
 	EpochLimit     uint64             `toml:"epoch_limit" comment:"Last epoch to produce. 0 is no limit."`
 	RetainedEpochs uint64             `toml:"retained_epochs" comment:"Latest epochs whose segments stay provable. Production pauses while this many, and those of two windows, are unresolved. Without [sequencer], all are retained."`
+	RPCTLS         pki.PublicFiles    `toml:"rpc_tls,omitempty" comment:"With both files, rpc_listen serves HTTPS beside HTTP."`
 	Chain          ChainConfig        `toml:"chain" comment:"Content of the chain. It is equal on all nodes, and cannot change after the first start."`
 	Sequencer      *SequencerConfig   `toml:"sequencer,omitempty" comment:"Sealing of epochs. Without this table the node neither sends nor checks seals, and epoch_limit is required."`
 	Replication    *ReplicationConfig `toml:"replication,omitempty" comment:"The nodes that share the chain. Without this table the node builds a chain of its own."`
@@ -87,6 +88,7 @@ func (c *Config) Validate() error {
 		config.CheckRange("epoch_interval", c.EpochInterval, 0, maxEpochInterval),
 		config.CheckRange("epoch_limit", c.EpochLimit, 0, math.MaxUint32),
 		config.CheckRange("retained_epochs", c.RetainedEpochs, 1, math.MaxUint32),
+		c.RPCTLS.Validate("rpc_tls"),
 		c.Chain.Validate(),
 	)
 	if url.PathEscape(c.PriorityToken) != c.PriorityToken {

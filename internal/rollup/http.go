@@ -41,7 +41,12 @@ func newGateway(settings *Config, access *chainAccess, limit *bandwidthLimit) (*
 	if err != nil {
 		return nil, err
 	}
+	certificate, err := settings.RPCTLS.Load()
+	if err != nil {
+		return nil, fmt.Errorf("rpc_tls: %w", err)
+	}
 	server := gateway.New(gateway.Options{
+		Certificate:   certificate,
 		PriorityToken: settings.PriorityToken, MaxBatchSize: protocol.MaxSegmentCount,
 		Header: http.Header{opstack.NodeIDHeader: {nodeID}},
 	})

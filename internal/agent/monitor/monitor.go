@@ -75,7 +75,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) (err er
 	}
 	defer lock.Close()
 	// A client reads one range of epochs at a time, so old epochs need a second one to delay no new epoch.
-	historyRollup, err := opstack.NewFailoverClient(settings.GetRollupURLs(), &m.Domain.Genesis)
+	historyRollup, err := opstack.NewDeploymentClient(settings.GetRollupURLs(), settings.ArbiterCA, &m.Domain.Genesis)
 	if err != nil {
 		return err
 	}

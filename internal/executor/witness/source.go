@@ -8,6 +8,7 @@ package witness
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"iter"
@@ -39,6 +40,8 @@ type Options struct {
 	Domain *protocol.Domain
 	// URLs are those of the rollup nodes, the preferred one first.
 	URLs []string
+	// TLS verifies those with https.
+	TLS *tls.Config
 	// IsWorker is set in a process without a placer. It polls the nodes rarely, and treats none of them as local.
 	IsWorker bool
 	// SlotCount weights the source's share of the stripes. That many witnesses stay in memory briefly after their use.
@@ -110,6 +113,7 @@ type Source struct {
 func NewSource(options Options) *Source {
 	transport := httpconn.NewTransport()
 	transport.Proxy = nil
+	transport.TLSClientConfig = options.TLS.Clone()
 	transport.MaxIdleConnsPerHost = 64
 	transport.DisableCompression = true
 	client := &http.Client{Transport: transport}

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"crypto/tls"
 	"errors"
 
 	"arbiter/internal/platform/config"
@@ -11,6 +12,8 @@ type Config struct {
 	ReplicaURLs []string `toml:"replica_urls" comment:"Dashboards that the page links to when this replica fails."`
 	BridgeURLs  []string `toml:"bridge_urls" comment:"Bridges in which the page looks up holds and releases."`
 	RollupURLs  []string `toml:"rollup_urls" comment:"Rollup nodes in which the page looks up transactions."`
+	// RollupTLS verifies those nodes. The replica sets it.
+	RollupTLS *tls.Config `toml:"-"`
 }
 
 // Validate returns an error that names each invalid field.

@@ -36,8 +36,8 @@ func New(settings Config, readPortal PortalReader) http.Handler {
 func ListRoutes() []string { return slices.Sorted(maps.Keys(newRoutes(Config{}, nil))) }
 
 func newRoutes(settings Config, readPortal PortalReader) map[string]http.HandlerFunc {
-	bridges := newUpstream(settings.BridgeURLs)
-	rollupNodes := newUpstream(settings.RollupURLs)
+	bridges := newUpstream(settings.BridgeURLs, nil)
+	rollupNodes := newUpstream(settings.RollupURLs, settings.RollupTLS)
 	routes := map[string]http.HandlerFunc{
 		"GET /{$}":                          newFileHandler("static/index.html"),
 		"GET /lookup/bridge":                bridges.newHandler("bridge_getStatus"),

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -42,9 +43,10 @@ type upstream struct {
 	preferredIndex atomic.Int64
 }
 
-func newUpstream(urls []string) *upstream {
+func newUpstream(urls []string, tlsConfig *tls.Config) *upstream {
 	transport := httpconn.NewTransport()
 	transport.Proxy = nil
+	transport.TLSClientConfig = tlsConfig.Clone()
 	transport.MaxIdleConnsPerHost = maxLookups
 	transport.IdleConnTimeout = time.Second
 	client := &http.Client{Transport: transport}

@@ -16,6 +16,7 @@ func (d *Deployment) configureFinalizer(instance *Instance, c *finalizer.Config)
 	switch {
 	case d.Chain == nil:
 		c.L2URLs = d.getURLs(Rollup, instance)
+		c.L2CA = d.getArbiterCA()
 	case len(d.Chain.L2URLs) > 0:
 		c.L2URLs = d.Chain.L2URLs
 	default:

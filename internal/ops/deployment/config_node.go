@@ -6,6 +6,7 @@ import (
 	"arbiter/internal/node"
 	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/replica"
+	"arbiter/internal/platform/pki"
 )
 
 func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Config {
@@ -18,7 +19,7 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 	c.PrivateListen = instance.PrivateAddress
 	c.PeerListen = getListenAddress(instance.PeerAddress)
 	if instance.hasPublicTLS() {
-		c.RPCTLS = node.PublicTLS{Cert: publicCertName, Key: publicKeyName}
+		c.RPCTLS = pki.PublicFiles{Cert: publicCertName, Key: publicKeyName}
 	}
 	network := d.GetNetwork()
 	if instance.IsNonVoting {

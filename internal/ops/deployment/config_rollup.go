@@ -10,6 +10,7 @@ import (
 
 	"arbiter/internal/executor"
 	"arbiter/internal/platform/gateway"
+	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup"
 )
 
@@ -17,6 +18,10 @@ func (d *Deployment) configureRollup(instance *Instance, c *rollup.Config) *roll
 	c.Genesis = genesisName
 	c.DataDir = dataName
 	c.RPCListen = getListenAddress(instance.RPCAddress)
+	c.RPCTLS = pki.PublicFiles{}
+	if instance.hasPublicTLS() {
+		c.RPCTLS = pki.PublicFiles{Cert: publicCertName, Key: publicKeyName}
+	}
 	c.PriorityToken = d.derivePriorityToken()
 	c.Sequencer = &rollup.SequencerConfig{Endpoints: d.getArbiterURLs(instance), CA: d.getArbiterCA(), Key: relativeKey}
 	if instance.PeerAddress == "" {

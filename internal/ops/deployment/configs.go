@@ -132,7 +132,7 @@ func getListenAddress(address string) string {
 func (d *Deployment) getURLs(service Service, caller *Instance) []string {
 	var urls []string
 	for _, instance := range d.getNearestInstances(service, caller) {
-		urls = append(urls, instance.GetRPCURL())
+		urls = append(urls, instance.getPublishedURL())
 	}
 	return urls
 }

@@ -127,7 +127,7 @@ func (d *Deployment) GetNetwork() config.Network {
 		ArbiterURLs: mapInstances(d, Node, (*Instance).GetRPCURL),
 		ArbiterCA:   d.getArbiterCA(),
 	}
-	network.RollupURL, network.RollupURLs = cutFirst(mapInstances(d, Rollup, (*Instance).GetRPCURL))
+	network.RollupURL, network.RollupURLs = cutFirst(mapInstances(d, Rollup, (*Instance).getPublishedURL))
 	network.BridgeURL, network.BridgeURLs = cutFirst(mapInstances(d, Bridge, (*Instance).GetRPCURL))
 	for _, voter := range d.getVoters(Node) {
 		if !voter.IsUnpinned {

@@ -41,7 +41,7 @@ func (d *Deployment) writeInheritedConfig(instance *Instance, previous *Deployme
 		change.Conflicts = append(change.Conflicts,
 			fmt.Sprintf("%s: check %s, which is generated here, but has your own value in %s", path, key, source.Name))
 	}
-	if instance.hasPublicTLS() {
+	if instance.Service == Node && instance.hasPublicTLS() {
 		var network config.Network
 		if err := decodeFile(d.GetNetworkPath(), &network); err != nil && !errors.Is(err, errConfigAbsent) {
 			return err

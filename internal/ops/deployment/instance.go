@@ -66,6 +66,9 @@ type Instance struct {
 	IsNonVoting bool `json:"nonVoting,omitzero"`
 	// IsUnlisted marks a replica from AddNode that the other instances' files do not name yet.
 	IsUnlisted bool `json:"unlisted,omitzero"`
+	// ServesTLS marks a rollup node that the other files name with https. One from an earlier release gets the mark
+	// once it has answered with its certificate.
+	ServesTLS bool `json:"servesTLS,omitzero"`
 	// Each address is host:port, or empty if the service has no such listener.
 	// RPCAddress serves the public, and PeerAddress serves gRPC with mutual TLS.
 	RPCAddress     string `json:"rpcAddress,omitzero"`
@@ -98,15 +101,30 @@ func (i *Instance) GetKey() keys.File { return keys.NewFile(filepath.Join(i.Dire
 // GetTLS returns the TLS files of a node, an executor or a prover.
 func (i *Instance) GetTLS() pki.Files { return pki.GetFiles(i.Directory) }
 
-// GetRPCURL returns the URL of RPCAddress.
+// GetRPCURL returns the URL of RPCAddress. That of a rollup node needs no certificate of the authority.
 func (i *Instance) GetRPCURL() string {
-	if i.hasPublicTLS() {
+	if i.Service == Node && i.hasPublicTLS() {
 		return "https://" + i.RPCAddress
 	}
 	return "http://" + i.RPCAddress
 }
 
-func (i *Instance) hasPublicTLS() bool { return i.Service == Node && i.Host != Loopback }
+// getPublishedURL is GetRPCURL for the generated files, which use TLS wherever it is served.
+func (i *Instance) getPublishedURL() string {
+	if i.ServesTLS {
+		return "https://" + i.RPCAddress
+	}
+	return i.GetRPCURL()
+}
+
+func (i *Instance) hasPublicTLS() bool {
+	return (i.Service == Node || i.Service == Rollup) && i.Host != Loopback
+}
+
+func (i *Instance) issuePublicCertificate(authority *pki.Authority) error {
+	return authority.IssuePublic(
+		i.Host, filepath.Join(i.Directory, publicCertName), filepath.Join(i.Directory, publicKeyName))
+}
 
 // GetMetricsURL returns the URL of the Prometheus metrics.
 func (i *Instance) GetMetricsURL() string { return "http://" + i.MetricsAddress + "/metrics" }

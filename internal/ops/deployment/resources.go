@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 
@@ -111,9 +110,8 @@ func (d *Deployment) generateInstanceCredentials(instance *Instance, authority *
 		err = errors.Join(err, d.generateInstanceKey(instance))
 	}
 	if instance.hasPublicTLS() {
-		certPath := filepath.Join(instance.Directory, publicCertName)
-		keyPath := filepath.Join(instance.Directory, publicKeyName)
-		err = errors.Join(err, authority.IssuePublic(instance.Host, certPath, keyPath))
+		instance.ServesTLS = instance.Service == Rollup
+		err = errors.Join(err, instance.issuePublicCertificate(authority))
 	}
 	return err
 }

@@ -106,6 +106,10 @@ func (d *Deployment) listUpgradeSteps() (steps []Step) {
 		Title:    "Record the bonds deposited meanwhile, and install any updated file. Do not repeat the steps above",
 		Commands: []string{"arbiter init --dir . --upgrade"},
 	}
+	if nodes := d.listPlainRollupNodes(); len(nodes) > 0 {
+		historyStep.Title += ". This also replaces plain HTTP with TLS for each of these rollup nodes that it can " +
+			"reach: " + strings.Join(listHosts(nodes), ", ")
+	}
 	return append(steps, hostsStep, historyStep, auditStep)
 }
 

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +16,7 @@ import (
 var addedKeys = map[Service][]string{
 	Node:     {"rollup_urls", "signers"},
 	Bridge:   {"rollup_urls", "peer_urls"},
-	Rollup:   {"sequencer.signers"},
+	Rollup:   {"sequencer.signers", "rpc_tls"},
 	Executor: {"peers"},
 }
 
@@ -34,6 +35,15 @@ var errFirstRelease = errors.New(
 
 // Upgrade adds the settings and certificates that this release generates to a deployment of the second release.
 func (d *Deployment) Upgrade() (*Change, error) {
+	return d.upgrade(func(*Instance) bool { return false })
+}
+
+// UpgradeRunning is Upgrade that also moves the services to TLS at each rollup node that answers with it.
+func (d *Deployment) UpgradeRunning(ctx context.Context) (*Change, error) {
+	return d.upgrade(func(node *Instance) bool { return node.probeTLS(ctx) })
+}
+
+func (d *Deployment) upgrade(isServingTLS func(*Instance) bool) (*Change, error) {
 	if d.isFromFirstRelease() {
 		return nil, errFirstRelease
 	}
@@ -50,6 +60,9 @@ func (d *Deployment) Upgrade() (*Change, error) {
 		if err := markNonVotingCertificate(instance, authority); err != nil {
 			return nil, err
 		}
+	}
+	if err := d.upgradeRollupTLS(authority, isServingTLS); err != nil {
+		return nil, err
 	}
 	d.assignPrivateAddresses(d.Instances)
 	return d.applyChange(previous, &Change{isUpgrade: true, IsFromSecondRelease: d.isFromSecondRelease()})

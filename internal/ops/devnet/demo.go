@@ -49,7 +49,7 @@ type demo struct {
 // RunDemo is `arbiter devnet`. It starts every process and prints each elimination and each resolved epoch, until ctx
 // ends or EpochCount is reached. It fails if a root differs from the rollup's own or the ledger does not balance.
 func (d *Devnet) RunDemo(ctx context.Context, options DemoOptions) error {
-	rollup, err := opstack.NewFailoverClient(d.GetNetwork().GetRollupURLs(), &d.Domain.Genesis)
+	rollup, err := opstack.NewDeploymentClient(d.GetNetwork().GetRollupURLs(), d.GetEndpoints().ArbiterCA, &d.Domain.Genesis)
 	if err != nil {
 		return err
 	}

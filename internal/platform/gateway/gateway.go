@@ -10,6 +10,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"maps"
 	"net"
 	"net/http"
@@ -40,6 +41,8 @@ const (
 type Options struct {
 	// PriorityToken is the secret in the URLs that FormatPriorityURL returns. By default no request has priority.
 	PriorityToken string
+	// Certificate lets clients use TLS on the same port.
+	Certificate *tls.Certificate
 	// Header is added to every response.
 	Header http.Header
 	// MaxConnections limits the public connections. The default is 2,048, or fewer if open files are scarce.
@@ -118,7 +121,7 @@ func (s *Server) HandleDownload(pattern string, handler http.Handler) {
 	})
 }
 
-// Serve accepts plain HTTP connections until ctx ends.
+// Serve accepts HTTP/1.1 connections until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	server := &http.Server{
@@ -126,11 +129,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		MaxHeaderBytes: maxHeaderSize,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
-			opened := accepted.(*headerlimit.Conn).Conn.(*connection)
+			opened := accepted.(*headerlimit.Conn).Conn.(*protocolConn).connection
 			return context.WithValue(opened.bindContext(ctx), exchangeKey{}, &exchange{connection: opened})
 		},
 	}
-	limited := headerlimit.Listener{Listener: newListener(listener, s.connections)}
+	limited := headerlimit.Listener{Listener: protocolListener{newListener(listener, s.connections), s}}
 	group.Go(func() error { return service.ServeHTTP(ctx, limited, server) })
 	group.Go(func() error { return s.public.scheduler.Run(ctx) })
 	group.Go(func() error { return s.priority.scheduler.Run(ctx) })

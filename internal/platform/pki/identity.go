@@ -67,7 +67,8 @@ func (f Files) Load(role Role) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	roots, err := loadRoots(f.CA)
+	roots := x509.NewCertPool()
+	err = appendRoots(roots, f.CA)
 	if err != nil {
 		return nil, err
 	}

@@ -17,11 +17,34 @@ import (
 	"arbiter/internal/platform/config"
 )
 
-// The names of the public API's files in a replica's directory.
+// The names of the public API's files in the directory of a replica or a rollup node.
 const (
 	PublicCertName = "rpc.crt"
 	PublicKeyName  = "rpc.key"
 )
+
+// PublicFiles is the certificate of a public API.
+type PublicFiles struct {
+	Cert config.Path `toml:"cert" comment:"PEM certificate chain."`
+	Key  config.Path `toml:"key" comment:"PEM private key."`
+}
+
+// Validate accepts the zero value, which means no TLS.
+func (f PublicFiles) Validate(table string) error {
+	if f == (PublicFiles{}) {
+		return nil
+	}
+	return errors.Join(config.CheckRequired(table+".cert", f.Cert), config.CheckRequired(table+".key", f.Key))
+}
+
+// Load returns nil for the zero value.
+func (f PublicFiles) Load() (*tls.Certificate, error) {
+	if f == (PublicFiles{}) {
+		return nil, nil
+	}
+	pair, err := LoadKeyPair(string(f.Cert), string(f.Key))
+	return &pair, err
+}
 
 // IssuePublic writes a server certificate for a public API at host, which standard TLS clients verify by address.
 // It has no role, so it grants no access to a mutual TLS link.
@@ -68,10 +91,24 @@ func (a *Authority) SaveCertificate(path string) error {
 // It refuses those that the file revokes, and those with a role, whose DNS name is an instance and not a host.
 // For an empty caPath it trusts the system's root certificates.
 func LoadPublicClientConfig(caPath config.Path) (*tls.Config, error) {
+	return loadPublicClientConfig(caPath, x509.NewCertPool())
+}
+
+// LoadRollupClientConfig is LoadPublicClientConfig that always trusts the system's root certificates too, because a list
+// of rollup nodes can include a provider's.
+func LoadRollupClientConfig(caPath config.Path) (*tls.Config, error) {
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, fmt.Errorf("load the system's root certificates: %w", err)
+	}
+	return loadPublicClientConfig(caPath, roots)
+}
+
+func loadPublicClientConfig(caPath config.Path, roots *x509.CertPool) (*tls.Config, error) {
 	if caPath == "" {
 		return &tls.Config{}, nil
 	}
-	roots, rootsError := loadRoots(caPath)
+	rootsError := appendRoots(roots, caPath)
 	hosts, hostsError := loadRevokedHosts(string(caPath))
 	checkServer := func(state tls.ConnectionState) error {
 		certificate := state.PeerCertificates[0]
@@ -84,14 +121,13 @@ func LoadPublicClientConfig(caPath config.Path) (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots, VerifyConnection: checkServer}, cmp.Or(rootsError, hostsError)
 }
 
-func loadRoots(path config.Path) (*x509.CertPool, error) {
+func appendRoots(roots *x509.CertPool, path config.Path) error {
 	certificates, err := config.ReadText(string(path))
 	if err != nil {
-		return nil, fmt.Errorf("load CA certificate: %w", err)
+		return fmt.Errorf("load CA certificate: %w", err)
 	}
-	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("load CA certificate: %s holds no PEM certificate", path)
+		return fmt.Errorf("load CA certificate: %s holds no PEM certificate", path)
 	}
-	return roots, nil
+	return nil
 }

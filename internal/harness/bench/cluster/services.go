@@ -60,7 +60,7 @@ func (c *Cluster) ExtendChain(ctx context.Context, chain *agent.Chain, lastEpoch
 	if c.L2 != nil {
 		urls = c.L2.RollupURLs
 	}
-	node, err := opstack.NewFailoverClient(urls, &c.Domain.Genesis)
+	node, err := opstack.NewDeploymentClient(urls, c.GetEndpoints().ArbiterCA, &c.Domain.Genesis)
 	if err != nil {
 		return nil, err
 	}
