@@ -56,16 +56,17 @@ func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
 		templates := newTemplates()
 		merged := templates.getConfig(instance.Service)
 		origin := previous.selectListed(previous.Instances[index])
-		var before table
-		if err := convertTOML(origin.buildConfig(previous.Instances[index], newTemplates()), &before); err != nil {
+		var before, after table
+		err := errors.Join(convertTOML(origin.buildConfig(previous.Instances[index], newTemplates()), &before),
+			convertTOML(d.buildConfig(instance, newTemplates()), &after))
+		if err != nil {
 			return err
 		}
 		if change.isUpgrade {
 			for _, key := range addedKeys[instance.Service] {
-				deleteKey(before, key)
+				deleteEqualKey(before, after, key)
 			}
 		}
-		after := d.buildConfig(instance, newTemplates())
 		save := func() error { return instance.saveConfig(merged) }
 		if err := d.mergeFile(instance.GetConfigPath(), before, after, merged, save, change); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup"
 )
@@ -50,10 +51,10 @@ func TestServicesUseTLSOnceARollupNodeServesIt(t *testing.T) {
 		require.Empty(t, change.Conflicts)
 		require.Equal(t, map[string]bool{expectedScheme: true}, listRollupSchemes(t, d, nodes[0]))
 		require.Equal(t, map[string]bool{"http": true}, listRollupSchemes(t, d, nodes[1]))
-		require.NoError(t, EditConfig(nodes[1], func(c *rollup.Config) {
-			certificate, err := c.RPCTLS.Load()
-			require.NoError(t, err)
-			require.NoError(t, certificate.Leaf.VerifyHostname(nodes[1].Host))
-		}))
+		var settings rollup.Config
+		require.NoError(t, config.Load(nodes[1].GetConfigPath(), &settings))
+		certificate, err := settings.RPCTLS.Load()
+		require.NoError(t, err)
+		require.NoError(t, certificate.Leaf.VerifyHostname(nodes[1].Host))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -20,13 +21,15 @@ var addedKeys = map[Service][]string{
 	Executor: {"peers"},
 }
 
-// deleteKey removes a dotted key from a decoded file.
-func deleteKey(file table, key string) {
+// deleteEqualKey removes a dotted key from before if after has the same value, so that a merge considers that key too.
+func deleteEqualKey(before, after table, key string) {
 	name, rest, isNested := strings.Cut(key, ".")
-	if !isNested {
-		delete(file, key)
-	} else if nested, isTable := file[name].(table); isTable {
-		deleteKey(nested, rest)
+	if isNested {
+		nestedBefore, _ := before[name].(table)
+		nestedAfter, _ := after[name].(table)
+		deleteEqualKey(nestedBefore, nestedAfter, rest)
+	} else if reflect.DeepEqual(before[key], after[key]) {
+		delete(before, key)
 	}
 }
 
