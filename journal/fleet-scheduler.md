@@ -2,7 +2,7 @@
 
 P = 20 s. [split-proofs.md](split-proofs.md) has the planner for three hosts, which this extends. "Simulated" means the real planner
 with the workers of `plantest` and a plan at most every 30 ms (`go test -v ./internal/fleet/plan`). A figure "without" a mechanism is
-the same test with only that mechanism disabled.
+the same test with only that mechanism disabled. [time-with-workers.md](time-with-workers.md) has the runs of real processes.
 
 ## Problem
 

@@ -1,12 +1,17 @@
 # shellcheck shell=bash
-# The functions of targets.sh and fleet-targets.sh, which source this file in the repository's root. It builds the programs.
+# The functions of targets.sh and fleet-targets.sh, which source this file in the repository's root. It builds the programs,
+# unless PROGRAM_DIRECTORY has them.
 pattern=${1:-}
 core_count=$(getconf _NPROCESSORS_ONLN)
 temporary_directory=$(mktemp -d)
 trap 'rm -rf "$temporary_directory"' EXIT
 reports=${REPORTS:-$temporary_directory}
 mkdir -p "$reports"
-go build -o "$temporary_directory/" ./cmd/arbiter ./cmd/arbiter-bench
+if [[ -n ${PROGRAM_DIRECTORY:-} ]]; then
+	cp "$PROGRAM_DIRECTORY"/{arbiter,arbiter-bench} "$temporary_directory"
+else
+	go build -o "$temporary_directory/" ./cmd/arbiter ./cmd/arbiter-bench
+fi
 export ARBITER_SEED=${SEED:-$RANDOM}
 exit_status=0
 row=
