@@ -191,7 +191,7 @@ func (q *queue) followSegment(ctx context.Context, e *entry) {
 	}
 }
 
-// applyTrace acts on a complete trace or a contradiction, and returns false for any other result. It requires the mutex.
+// applyTrace acts on a complete trace or a contradiction, and returns false otherwise. It requires the mutex.
 func (q *queue) applyTrace(now time.Time, e *entry, result traceResult) (isFinal bool) {
 	isComplete := len(result.trace) > q.layout.CountSteps()
 	if !isComplete && !errors.Is(result.err, errContradicted) {

@@ -114,17 +114,21 @@ func sendRequests(stream queuepb.Queue_OpenSessionClient, requests *mailbox.Mail
 		for batch := range slices.Chunk(requests.TakeAll(), maxRequestCount) {
 			message := &queuepb.Requests{Requests: make([]*queuepb.Request, len(batch))}
 			for index, request := range batch {
-				encoded := &queuepb.Request{Id: request.ID, Purpose: request.Purpose, DueEpoch: uint64(request.DueEpoch)}
-				if !request.IsWithdrawn {
-					encoded.Job = encodeJob(request.Job, request.NoWait)
-				}
-				message.Requests[index] = encoded
+				message.Requests[index] = encodeRequest(request)
 			}
 			if stream.Send(message) != nil {
 				return
 			}
 		}
 	}
+}
+
+func encodeRequest(request Request) *queuepb.Request {
+	encoded := &queuepb.Request{Id: request.ID, Purpose: request.Purpose, DueEpoch: uint64(request.DueEpoch)}
+	if !request.IsWithdrawn {
+		encoded.Job = encodeJob(request.Job, request.NoWait)
+	}
+	return encoded
 }
 
 func (c *Client) decodeOutcomes(messages []*queuepb.Outcome) []Outcome {

@@ -87,8 +87,9 @@ func TestSessionSignsOneProofForEachBeneficiary(t *testing.T) {
 	f := newFixture(t).startExecutor(t)
 	requests := make([]Request, 3*maxOutcomeCount)
 	for index := range requests {
-		requests[index] = Request{ID: uint64(index), Job: f.newJob(protocol.Uint64(index % 3)), Purpose: PurposeRequired}
-		requests[index].Job.Beneficiary = protocol.Address{byte(index), byte(index >> 8)}
+		job := f.newJob(protocol.Uint64(index % 3))
+		job.Beneficiary = protocol.Address{byte(index), byte(index >> 8)}
+		requests[index] = Request{ID: uint64(index), Job: job, Purpose: PurposeRequired}
 	}
 	s := startSession(t, f.client, requests...)
 	answered := map[uint64]bool{}
@@ -134,7 +135,7 @@ func TestJobOutlastsItsSessionAndItsPromotionButNotItsWithdrawal(t *testing.T) {
 		first := startSession(t, f.client, request)
 		f.waitForGauge(t, "arbiter_executor_busy_slots", 1)
 		first.stop()
-		<-first.ended
+		require.Error(t, <-first.ended)
 
 		second := startSession(t, f.client, request)
 		request.DueEpoch = 1

@@ -78,7 +78,8 @@ func TestSealAndRootsNeedTheSameMajority(t *testing.T) {
 		require.ErrorIs(t, err, opstack.ErrNoMajority)
 
 		// The stolen node's seal and its checkpoints are those of the first node, and its outputs those of the second.
-		f.config.RollupURLs[1] = startRouter(t, "rollup_getEpochs", startNode(2, rollupproxy.Faults{}), startNode(2, fork))
+		unforked := startNode(2, rollupproxy.Faults{})
+		f.config.RollupURLs[1] = startRouter(t, "rollup_getEpochs", unforked, startNode(2, fork))
 		_, err = f.openTraceReader(t).readOneTrace(t, f.newJob(1))
 		require.Error(t, err)
 	}

@@ -21,8 +21,9 @@ const (
 	// TracePath and an epoch are the reference rollup's route for a TraceQuery. The response is the epoch's inputs
 	// root, and then the root and the parent hash of each of TraceQuery.ListBlocks.
 	TracePath = "/v1/traces/"
-	// MaxTraceCount limits the segments of a TraceQuery, and MaxTraceSteps the steps of each.
+	// MaxTraceCount limits the segments of a TraceQuery.
 	MaxTraceCount = 64
+	// MaxTraceSteps limits the steps of each segment.
 	MaxTraceSteps = 64
 	// BoundarySize is the length of a BlockBoundary in a response.
 	BoundarySize = 2 * common.HashLength

@@ -39,6 +39,8 @@ type attempt struct {
 	hasHadSlot bool
 	// isStalled is the attempt's part of member.stalledCount. isDistrusted keeps it set, whatever the executor reports.
 	isStalled, isDistrusted bool
+	// isPaused is set if the attempt has stalled only because its queue is unusable.
+	isPaused bool
 }
 
 func (p *pool) startAttempt(j *poolJob, m *member, noWait bool) {
@@ -71,9 +73,10 @@ func (a *attempt) release() {
 	a.setStalled(false)
 }
 
-// withdraw gives the executor a penalty if the attempt has stalled.
+// withdraw gives the executor a penalty if the attempt has stalled. A planner that is unusable gets none, because
+// provers can differ in whether they notice a pause, and must return to the same planner.
 func (a *attempt) withdraw() {
-	if a.isStalled {
+	if a.isStalled && !a.isPaused {
 		a.member.penaltyEndTime = time.Now().Add(penaltyDuration)
 	}
 	a.release()
@@ -96,13 +99,26 @@ func (a *attempt) getProgress() executor.Progress {
 	return a.progress
 }
 
-// isReliable reports whether the job needs no further attempt. It does if its executor has far fewer slots than the
-// planner, as it has once it loses the workers.
+// isReliable reports whether the job needs no further attempt. A job in another queue also goes to the first planner,
+// unless that has it or has failed it.
 func (a *attempt) isReliable() bool {
-	m := a.member
-	capacity := m.pool.capacity
-	isTooSmall := m.hasQueue() && capacity.QueueLength > 0 && 2*m.info.Fleet.SlotCount < capacity.SlotCount
-	return !a.isStalled && !isTooSmall && a.progress.Stage != executor.StageQueued
+	if a.isStalled || a.progress.Stage == executor.StageQueued {
+		return false
+	}
+	first := a.member.pool.firstPlanner
+	if first == nil || first == a.member || !a.member.hasQueue() {
+		return true
+	}
+	_, hasFailed := a.job.retryTimes[first]
+	return hasFailed || !first.hasRoom() || a.job.findAttempt(first) != nil
+}
+
+// isAdvancing reports whether a reliable attempt has made progress since its start.
+func (a *attempt) isAdvancing() bool {
+	if a.member.hasQueue() {
+		return a.isReliable() && a.member.progressTime.After(a.startTime)
+	}
+	return a.isReliable() && a.progress.Work > 0
 }
 
 // ObserveProgress implements executor.Observer.
@@ -142,7 +158,7 @@ func (m *member) checkAttempts(now time.Time) {
 		return
 	}
 	maxDuration, timeout := m.getMaxJobDuration(), max(time.Duration(m.pool.config.JobTimeout), m.timeout)
-	hasOverdueJob := false
+	hasOverdueJob, wasStalled := false, m.stalledCount > 0
 	for _, a := range attempts {
 		isQueued := a.progress.Stage == executor.StageQueued
 		if (isQueued || m.hasQueue()) && firstRank.CompareGroups(a.job.getRank()) < 0 {
@@ -152,12 +168,17 @@ func (m *member) checkAttempts(now time.Time) {
 			(a.progress.Stage == executor.StageFetching && now.Sub(a.startTime) >= maxFetchDuration)
 		hasOverdueJob = hasOverdueJob || isOverdue
 		idleTime := a.getIdleTime(now)
-		a.setStalled(isOverdue || a.isDistrusted || idleTime >= m.getStallTimeout() || (m.hasQueue() && m.err != nil))
+		a.isPaused = m.hasQueue() && m.err != nil && !isOverdue && !a.isDistrusted
+		a.setStalled(isOverdue || a.isDistrusted || a.isPaused || idleTime >= m.getStallTimeout())
 		if a.isStalled && idleTime >= timeout {
 			m.timeout = 2 * timeout
 			m.unsent = append(m.unsent, executor.Request{ID: a.id, IsWithdrawn: true})
 			m.pool.failAttempt(a, fmt.Errorf("%w for %s", errNoProgress, timeout))
 		}
+	}
+	if !wasStalled && m.stalledCount > 0 {
+		m.pool.logger.Warn("jobs have stalled, and are offered to the other executors",
+			"executor", m.address, "count", m.stalledCount, "is_overdue", hasOverdueJob)
 	}
 	// The later jobs leave too, or a faulty planner could delay each epoch in turn.
 	if hasOverdueJob && m.hasQueue() {
@@ -170,7 +191,7 @@ func (m *member) checkAttempts(now time.Time) {
 func (a *attempt) getIdleTime(now time.Time) time.Duration {
 	switch {
 	case a.member.hasQueue():
-		return min(now.Sub(a.progressTime), now.Sub(a.member.progressTime))
+		return min(now.Sub(a.progressTime), now.Sub(a.member.progressTime), now.Sub(a.member.usableTime))
 	case a.progress.Stage == executor.StageQueued:
 		return 0
 	}

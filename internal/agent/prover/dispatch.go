@@ -64,6 +64,15 @@ func (j *poolJob) getRank() fleet.Rank {
 	return rank
 }
 
+func (j *poolJob) findAttempt(m *member) *attempt {
+	for _, a := range j.attempts {
+		if a.member == m {
+			return a
+		}
+	}
+	return nil
+}
+
 func (p *pool) startJobs(jobs ...*poolJob) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -119,8 +128,8 @@ func (p *pool) removeJob(j *poolJob) {
 func (p *pool) offerJob(j *poolJob) {
 	ring := slices.DeleteFunc(p.listCandidates(j.Job), func(m *member) bool {
 		retryTime, hasFailed := j.retryTimes[m]
-		return (hasFailed && (len(j.attempts) == 0 || time.Now().Before(retryTime))) || (m.isPlanner && !m.hasRoom()) ||
-			slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.member == m })
+		return (hasFailed && (len(j.attempts) == 0 || time.Now().Before(retryTime))) ||
+			(m.isPlanner && !m.hasRoom()) || j.findAttempt(m) != nil
 	})
 	if index := slices.IndexFunc(ring, func(m *member) bool { return !slices.Contains(j.busy, m) }); index >= 0 {
 		p.startAttempt(j, ring[index], !ring[index].isPlanner)
@@ -138,21 +147,24 @@ func (p *pool) offerJob(j *poolJob) {
 }
 
 // failAttempt does not offer the job again. If a health check would not have shown the failure, the executor gets a
-// penalty.
+// penalty. A planner gets none for a job's data, because that would move all other jobs.
 func (p *pool) failAttempt(a *attempt, err error) {
 	j, m := a.job, a.member
 	a.release()
-	if errors.Is(err, executor.ErrBusy) {
+	delay, deservesPenalty := penaltyDuration, true
+	switch {
+	case errors.Is(err, executor.ErrBusy) && a.noWait:
 		j.busy = append(j.busy, m)
-		if a.noWait {
-			return
-		}
-	} else if !errors.Is(err, executor.ErrUnavailable) {
-		m.penaltyEndTime = time.Now().Add(penaltyDuration)
+		return
+	case errors.Is(err, executor.ErrBusy) || errors.Is(err, executor.ErrUnavailable):
+		delay, deservesPenalty = offerRetryInterval, false
+	case errors.Is(err, executor.ErrNoData):
+		delay, deservesPenalty = offerRetryInterval, !m.isPlanner || j.IsBeforeSeal
+	case errors.Is(err, executor.ErrRefused):
+		deservesPenalty = !m.isPlanner || j.IsBeforeSeal
 	}
-	delay := penaltyDuration
-	if errors.Is(err, executor.ErrUnavailable) || errors.Is(err, executor.ErrNoData) || errors.Is(err, executor.ErrBusy) {
-		delay = offerRetryInterval
+	if deservesPenalty {
+		m.penaltyEndTime = time.Now().Add(penaltyDuration)
 	}
 	if j.retryTimes == nil {
 		j.retryTimes = map[*member]time.Time{}
@@ -169,6 +181,10 @@ func (p *pool) reviewJobs() {
 	now := time.Now()
 	for _, m := range p.members {
 		m.checkAttempts(now)
+		// A faulty planner gets no running job back.
+		if m.isPlanner && m != p.firstPlanner && len(p.jobs) > 0 && now.Before(m.penaltyEndTime) {
+			m.penaltyEndTime = now.Add(max(stallTimeout, m.penaltyEndTime.Sub(now)))
+		}
 	}
 	p.rankMembers()
 	var waiting []*poolJob
@@ -176,7 +192,7 @@ func (p *pool) reviewJobs() {
 		if !slices.ContainsFunc(j.attempts, (*attempt).isReliable) {
 			waiting = append(waiting, j)
 		} else if len(j.attempts) > 1 {
-			j.withdrawRedundantAttempts(now)
+			p.withdrawRedundantAttempts(j)
 		}
 	}
 	slices.SortFunc(waiting, func(a, b *poolJob) int { return a.getRank().Compare(b.getRank()) })
@@ -187,20 +203,24 @@ func (p *pool) reviewJobs() {
 	p.sendRequests()
 }
 
-// withdrawRedundantAttempts withdraws a queued attempt once another advances. After a proving one it also withdraws
-// those that still wait for their data or have just begun, so that a slow rollup node or a pause costs no second proof.
-func (j *poolJob) withdrawRedundantAttempts(now time.Time) {
-	isAdvancing := func(a *attempt) bool { return a.isReliable() && a.getProgress().Work > 0 }
-	if !slices.ContainsFunc(j.attempts, isAdvancing) {
+// withdrawRedundantAttempts leaves a job to the first planner once that advances. A paused planner keeps it, because
+// it becomes the first again. After any proving attempt, it also withdraws those that still wait for their data or a
+// slot, so that a slow rollup node costs no second proof.
+func (p *pool) withdrawRedundantAttempts(j *poolJob) {
+	if !slices.ContainsFunc(j.attempts, (*attempt).isAdvancing) {
 		return
 	}
-	hasEarlierProof := false
+	first := j.findAttempt(p.firstPlanner)
+	isPlanned, hasEarlierProof := first != nil && first.isAdvancing(), false
 	for _, a := range slices.Clone(j.attempts) {
 		stage := a.getProgress().Stage
-		isCheap := stage != executor.StageProving || now.Sub(a.startTime) < 2*stallTimeout
-		if stage == executor.StageQueued || (hasEarlierProof && isCheap) {
+		isProving := stage == executor.StageProving
+		switch {
+		case a == first || a.isPaused:
+		case stage == executor.StageQueued || (hasEarlierProof && !isProving) || (isPlanned && a.member.hasQueue()):
 			a.withdraw()
+			continue
 		}
-		hasEarlierProof = hasEarlierProof || (stage == executor.StageProving && isAdvancing(a))
+		hasEarlierProof = hasEarlierProof || (isProving && a.isAdvancing())
 	}
 }

@@ -216,10 +216,10 @@ func newPoolFixture(t *testing.T) *poolFixture {
 	claim := deployment.ComputeChild(deployment.GetGenesisClaim())
 	f := &poolFixture{
 		foreignReceipt: deployment.SignReceipts(claim, protocol.Address{0xff})[0],
-		info:           executor.Info{Address: domain.Executors[0], GenesisHash: domain.GenesisHash, ProofCost: proofCost},
 		receipts:       deployment.SignReceipts(claim, beneficiary),
 		exited:         make(chan error, 1),
 	}
+	f.info = executor.Info{Address: domain.Executors[0], GenesisHash: domain.GenesisHash, ProofCost: proofCost}
 	f.rules.Store(new(domain.GetInitialRules()))
 	config := DefaultConfig()
 	config.RewardAddress = beneficiary

@@ -122,6 +122,7 @@ func TestJobsLeaveAPlannerThatTheWorkersDoNotReach(t *testing.T) {
 		f := newPoolFixture(t)
 		f.startFleet(t)
 		f.executors[0].slotCount = segmentCount
+		time.AfterFunc(2*time.Second, func() { assert.True(t, f.executors[2].getLastRequest().IsWithdrawn) })
 		time.AfterFunc(time.Second, func() { f.executors[0].setFleetSlots(segmentCount) })
 		require.Less(t, f.proveSegments(t, segmentCount, f.pool), proofCost+2*time.Second)
 	})
@@ -140,14 +141,29 @@ func TestAllJobsMoveToTheSameSecondPlannerForEveryProver(t *testing.T) {
 	})
 }
 
-func TestShortPauseOfThePlannerCostsNoSecondProof(t *testing.T) {
+func TestJobsReturnToThePlannerAfterItsPause(t *testing.T) {
+	for _, pause := range []time.Duration{time.Second, 10 * time.Second} {
+		clocktest.RunTest(t, func(t *testing.T) {
+			f := newPoolFixture(t)
+			planner := f.startFleet(t)
+			time.AfterFunc(time.Second, func() { planner.isPaused.Store(true) })
+			time.AfterFunc(time.Second+pause, func() { planner.isPaused.Store(false) })
+			time.AfterFunc(2*time.Second+pause, func() { assert.True(t, f.executors[1].getLastRequest().IsWithdrawn) })
+			require.Equal(t, proofCost, f.proveSegments(t, 6, f.pool))
+			f.proveSegments(t, 1, f.pool)
+			require.EqualValues(t, 7, planner.jobCount.Load())
+		})
+	}
+}
+
+func TestStuckPlannerGetsNoJobBackDuringABacklog(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		planner := f.startFleet(t)
-		time.AfterFunc(time.Second, func() { planner.isPaused.Store(true) })
-		time.AfterFunc(2*time.Second, func() { planner.isPaused.Store(false) })
-		time.AfterFunc(3*time.Second, func() { assert.True(t, f.executors[1].getLastRequest().IsWithdrawn) })
-		require.Equal(t, proofCost, f.proveSegments(t, 6, f.pool))
+		planner.slotCount = 0
+		require.Less(t, f.proveSegments(t, 30, f.pool), 5*proofCost+3*time.Second)
+		require.Equal(t, []int{30, 30}, []int{int(f.executors[1].jobCount.Load()), f.countJobs()})
+		require.Len(t, planner.requests, 2*30)
 	})
 }
 

@@ -93,6 +93,9 @@ func (m *member) ObserveInfo(info executor.Info, err error) {
 		if info.Fleet.Progress != m.info.Fleet.Progress {
 			m.progressTime = time.Now()
 		}
+		if m.err != nil {
+			m.usableTime = time.Now()
+		}
 		m.info = info
 	}
 	m.setError(err)

@@ -46,7 +46,8 @@ func (p *pool) placeSegments(segments []finalSegment) {
 	defer p.mutex.Unlock()
 	for _, segment := range segments {
 		// Only the first of the ring is used, so that another prover makes the same choice.
-		ring := slices.DeleteFunc(p.listRing(segment.job.Segment), func(m *member) bool { return m.info.InstanceID == 0 })
+		ring := p.listRing(segment.job.Segment)
+		ring = slices.DeleteFunc(ring, func(m *member) bool { return m.info.InstanceID == 0 })
 		if len(ring) == 0 {
 			continue
 		}

@@ -57,8 +57,8 @@ type member struct {
 	penaltyEndTime time.Time
 	// timeout replaces job_timeout once it is longer. It doubles whenever it expires.
 	timeout time.Duration
-	// progressTime is when info.Fleet.Progress last changed.
-	progressTime time.Time
+	// progressTime is when info.Fleet.Progress last changed, and usableTime when err last became nil.
+	progressTime, usableTime time.Time
 	// jobDuration is a slowly decaying maximum of the durations of the finished jobs.
 	jobDuration time.Duration
 }
@@ -80,7 +80,8 @@ func (m *member) hasRoom() bool {
 
 // pool runs jobs on the usable executors. It is safe for concurrent use.
 //
-// If one executor reaches the slots of all, the pool gives every job to that planner, in one session. Otherwise it
+// If one executor reaches the slots of all, the pool gives every job to that planner, in one session. Planners that
+// are active at once race for the same slots, so all jobs follow a change of the first. Without a planner, the pool
 // spreads the jobs over the executors' own slots.
 type pool struct {
 	config *Config
@@ -98,7 +99,9 @@ type pool struct {
 	mutex sync.Mutex
 	// planners and others hold the usable members, in the order that listRing explains.
 	planners, others []*member
-	capacity         schedule.Capacity
+	// firstPlanner is the first of the ring, or nil if that is no planner.
+	firstPlanner *member
+	capacity     schedule.Capacity
 	// isStarting is set while the prover may still learn of a better planner than the first that has answered.
 	isStarting bool
 	// jobs holds those with a seal. Each has an attempt.
@@ -177,6 +180,10 @@ func (p *pool) rankMembers() {
 		return cmp.Compare(a.info.Fleet.StartUnixMs, b.info.Fleet.StartUnixMs)
 	})
 	p.others = slices.DeleteFunc(usable, func(m *member) bool { return m.isPlanner })
+	p.firstPlanner = nil
+	if ring := p.listRing(0); len(ring) > 0 && ring[0].isPlanner {
+		p.firstPlanner = ring[0]
+	}
 	if capacity := p.computeCapacity(); capacity != p.capacity {
 		p.capacity = capacity
 		select {
@@ -213,14 +220,13 @@ func (p *pool) computeCapacity() (capacity schedule.Capacity) {
 	for _, m := range p.members {
 		capacity.ProofTime = max(capacity.ProofTime, m.getProofTime())
 	}
-	ring := p.listRing(0)
-	if len(ring) > 0 && ring[0].isPlanner {
-		capacity.SlotCount = ring[0].info.Fleet.SlotCount
+	if p.firstPlanner != nil {
+		capacity.SlotCount = p.firstPlanner.info.Fleet.SlotCount
 		capacity.QueueLength = min(queuedJobsPerSlot*capacity.SlotCount, maxQueueLength)
 		return capacity
 	}
 	stalledSlotCount := 0
-	for _, m := range ring {
+	for _, m := range p.listRing(0) {
 		if m.stalledCount > 0 {
 			stalledSlotCount += m.info.Slots
 		} else {

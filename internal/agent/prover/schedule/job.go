@@ -113,7 +113,8 @@ func (s *Schedule) FinishJob(job *Job, receipt *protocol.Receipt) {
 		return
 	}
 	g.job = nil
-	index, _ := slices.BinarySearchFunc(s.runningJobs, job, func(a, b *Job) int { return cmp.Compare(a.number, b.number) })
+	compareNumbers := func(a, b *Job) int { return cmp.Compare(a.number, b.number) }
+	index, _ := slices.BinarySearchFunc(s.runningJobs, job, compareNumbers)
 	s.runningJobs = slices.Delete(s.runningJobs, index, index+1)
 	if receipt == nil {
 		g.dispute.nextSegment = min(g.dispute.nextSegment, g.index)
