@@ -53,6 +53,9 @@ func newChaosCommand() *cli.Command {
 				Name: "combined-attack", Destination: &options.HasCombinedAttack,
 				Usage: "add 50 identities with 20,000 roots, 200 pending epochs and 100,000 junk messages a minute",
 			},
+			&cli.IntFlag{
+				Name: "workers", Destination: &options.WorkerCount, Usage: "number of workers; any adds their faults",
+			},
 			&cli.BoolFlag{
 				Name: "slow-members", Destination: &options.HasSlowMembers,
 				Usage: "add the faults that make a minority's network, CPU, disk or applier slow",

@@ -26,7 +26,7 @@ func newL1ChaosFlags() []cli.Flag {
 
 func runL1Chaos(ctx context.Context, command *cli.Command, workspace workspace, options chaos.Options) error {
 	err := cliutil.RejectFlags(command, "--l1", "vanguards", "fallback-window", "combined-attack", "upgrade-from",
-		"history")
+		"history", "workers")
 	if err != nil {
 		return err
 	}

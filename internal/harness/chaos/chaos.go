@@ -7,6 +7,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,7 +51,10 @@ func (c *cluster) startProcesses(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.Start(ctx, deployment.Services...)
+	if err := c.Start(ctx, deployment.Services...); err != nil {
+		return err
+	}
+	return c.startHonestWorkers(ctx)
 }
 
 func (c *cluster) newHeader() history.Header {
@@ -65,6 +69,12 @@ func (c *cluster) newHeader() history.Header {
 		header.Load = combinedLoad
 	}
 	header.Load.ReleasedWithdrawals = 1
+	if c.options.hasWorkers() {
+		header.Load.Receipts, header.Load.CorrectWorkerTasks = 1, 1
+		if kinds := c.options.FaultKinds; len(kinds) == 0 || slices.Contains(kinds, lieKind) {
+			header.Load.WrongWorkerTasks = 1
+		}
+	}
 	return header
 }
 

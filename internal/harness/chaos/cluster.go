@@ -40,6 +40,9 @@ type cluster struct {
 	rollups                                 []*rollupNode
 	bridges                                 []*bridgeNode
 	proposers, provers, executors, monitors []*devnet.Process
+	// workers are the honest ones. workerFaults maps the ID of each other one to its testworker.Fault.
+	workers      []*devnet.Process
+	workerFaults sync.Map
 
 	// rollupIndex is the index in rollups of the node that answered last.
 	rollupIndex atomic.Int64

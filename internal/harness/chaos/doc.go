@@ -79,6 +79,15 @@
 // those faults disable every agent. They last longer than W if the deployment has vanguards and a fallback window of at
 // least 20 s (40 s under the combined attack). Otherwise they last at most W / 4, because safety then assumes a prover.
 //
+// With --workers, one more group hits the workers. It changes no choice of the others, and no time limit. A further
+// client then asks both executors for the receipts of each resolved epoch, which the checker compares with the rollup.
+//
+//   - worker_crash, worker_terminate, worker_pause: SIGKILL, SIGTERM or SIGSTOP of some or all workers.
+//   - worker_lie, worker_hang: For longer than W, the only worker has more slots than the executors. It returns wrong
+//     roots, or reports progress and finishes nothing.
+//   - worker_new_ids: The same, but it returns under a new ID after at most 600 ms.
+//   - worker_oversized: Reports with too many bytes, slots or tasks. The executor must end each such stream.
+//
 // Disk and clock faults exist only in arbiter-bench, which hosts the replicas of a run itself. --arbiter therefore
 // selects the program of the other services only.
 //

@@ -103,8 +103,20 @@ var governanceFaults = []fault{
 	{kind: "stolen_keys", inject: (*injector).revokeStolenKeys},
 }
 
+var workerFaults = []fault{
+	{kind: "worker_crash", inject: (*injector).crashWorkers, appliesTo: (*Options).hasWorkers},
+	{kind: "worker_terminate", inject: (*injector).terminateWorkers, appliesTo: (*Options).hasWorkers},
+	{kind: "worker_pause", inject: (*injector).pauseWorkers, appliesTo: (*Options).hasWorkers},
+	{kind: lieKind, inject: (*injector).runLyingWorker, appliesTo: (*Options).hasWorkers},
+	{kind: "worker_hang", inject: (*injector).runHangingWorker, appliesTo: (*Options).hasWorkers},
+	{kind: "worker_new_ids", inject: (*injector).renameFaultyWorkers, appliesTo: (*Options).hasWorkers},
+	{kind: "worker_oversized", inject: (*injector).sendOversizedReports, appliesTo: (*Options).hasWorkers},
+}
+
+// A schedule's index selects its random numbers, so a new one goes last.
 var allSchedules = [][]fault{
 	replicaFaults, environmentFaults, agentFaults, sourceFaults, rollupFaults, bridgeFaults, governanceFaults,
+	workerFaults,
 }
 
 // ListFaultKinds returns the kinds that Options.FaultKinds can select.

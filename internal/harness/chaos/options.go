@@ -17,6 +17,8 @@ const (
 	proofTime    = 250 * time.Millisecond
 	segmentCount = 8
 	bridgeHold   = 200 * time.Millisecond
+
+	maxWorkerCount = 64
 )
 
 // Options describes one run.
@@ -35,12 +37,15 @@ type Options struct {
 	HasCombinedAttack bool
 	// HasSlowMembers adds the optional faults if FaultKinds is empty.
 	HasSlowMembers bool
+	// WorkerCount is the number of honest workers. Without any, the run has no fault of a worker.
+	WorkerCount int
 	// Binary is the arbiter program, which runs every service but the replicas.
 	Binary string
 	// OldBinary, if set, is the arbiter program of the previous release. It creates the deployment and runs every
 	// process at first.
 	OldBinary string
-	// HostCommand, followed by "--config FILE", starts a process that calls RunHost.
+	// HostCommand, followed by "--config FILE", starts a process that calls RunHost. Its program also has the
+	// command of package testworker.
 	HostCommand []string
 	// Directory is empty, and receives the processes' data and logs.
 	Directory string
@@ -60,8 +65,13 @@ func (o *Options) validate() error {
 	if !o.isNewDeployment() && (o.Vanguards.String() != "" || o.FallbackWindow != 0 || o.HasCombinedAttack) {
 		return errors.New("an upgrade run takes no vanguards, fallback window or combined attack")
 	}
-	return nil
+	if !o.isNewDeployment() && o.hasWorkers() {
+		return errors.New("an upgrade run takes no workers")
+	}
+	return config.CheckRange("workers", o.WorkerCount, 0, maxWorkerCount)
 }
+
+func (o *Options) hasWorkers() bool { return o.WorkerCount > 0 }
 
 func (o *Options) isNewDeployment() bool { return o.OldBinary == "" }
 

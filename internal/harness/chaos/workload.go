@@ -81,6 +81,12 @@ func (w *workload) startClients(ctx context.Context) (stop func()) {
 	if w.options.HasCombinedAttack {
 		w.runClient(ctx, w.sendJunk)
 	}
+	if w.options.hasWorkers() {
+		for _, target := range w.executors {
+			w.runClient(ctx, func(ctx context.Context) error { return w.requestReceipts(ctx, target) })
+			w.clients.Go(func() { w.countWorkerTasks(ctx, target) })
+		}
+	}
 	w.clients.Go(func() { w.trackCorrectChain(ctx) })
 	w.clients.Go(func() { w.recordStarvation(ctx) })
 	endLoad := w.recorder.BeginPeriod(history.Period{Kind: history.PeriodLoad})

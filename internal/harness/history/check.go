@@ -18,6 +18,7 @@ type checker struct {
 
 	periods    map[PeriodKind][]Period
 	references map[protocol.Uint64][]protocol.Hash
+	receipts   []Receipt
 	writes     map[protocol.Hash]*write
 	// acknowledged holds the acknowledged writes in the order of their first acknowledgement.
 	acknowledged []*write
@@ -76,6 +77,7 @@ func Check(history *History) (Report, error) {
 		c.checkDelays()
 	}
 	c.checkServedRoots()
+	c.checkReceipts()
 	c.checkWithdrawals()
 	c.checkLoad()
 	c.checkWindows()
@@ -101,6 +103,11 @@ func (c *checker) indexRecords(records []Record) {
 			c.periods[record.Period.Kind] = append(c.periods[record.Period.Kind], *record.Period)
 		case record.Reference != nil:
 			c.indexReference(record.Reference)
+		case record.Receipt != nil:
+			c.receipts = append(c.receipts, *record.Receipt)
+		case record.WorkerTasks != nil:
+			c.report.CorrectWorkerTasks += record.WorkerTasks.CorrectCount
+			c.report.WrongWorkerTasks += record.WorkerTasks.WrongCount
 		case record.Failure != "":
 			c.reportViolation(PromiseRecovery, "%s", record.Failure)
 		case record.Junk > 0:

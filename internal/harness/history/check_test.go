@@ -24,6 +24,16 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.submitDeposit(f.honest)
 			f.addCall(summary, "arbiter_getSummary")
 		}},
+		"false receipt": {PromiseCorrectRoot, func(f *fixture) {
+			f.addRecord(Record{Receipt: &Receipt{Epoch: 1, PostRoot: protocol.Hash{0xff}}})
+		}},
+		"receipt without a reference": {PromiseCompleteHistory, func(f *fixture) {
+			f.addRecord(Record{Receipt: &Receipt{Epoch: 1, Segment: 1 << 40}})
+		}},
+		"no lying worker gets a task": {PromiseCompleteHistory, func(f *fixture) {
+			f.Header.Load.WrongWorkerTasks = 1
+			f.addRecord(Record{WorkerTasks: &WorkerTasks{CorrectCount: 1}})
+		}},
 		"write during an outage": {PromiseMinorityRefusal, func(f *fixture) {
 			f.addPeriod(PeriodOutage, 0, callDuration)
 		}},
@@ -203,6 +213,11 @@ func TestCheckReportsEachViolation(t *testing.T) {
 func TestCheckAcceptsCorrectHistories(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"unchanged": func(*fixture) {},
+		"correct receipt despite a lying worker": func(f *fixture) {
+			f.Header.Load.Receipts, f.Header.Load.WrongWorkerTasks = 1, 1
+			f.addRecord(Record{Receipt: &Receipt{Epoch: 1, PostRoot: f.model.resolved[1].checkpoints[0]}})
+			f.addRecord(Record{WorkerTasks: &WorkerTasks{WrongCount: 1}})
+		},
 		"retry": func(f *fixture) {
 			f.addCall(f.results[0], methodSubmit).Params = f.findCall(methodSubmit).Params
 		},

@@ -23,7 +23,8 @@
 //   - rules, withdrawal: The model gives the same result for each accepted submission, and the same reason for each
 //     rejection. Every honest agent withdraws at the end.
 //   - one_root, correct_root, certificate: Every root that a client saw is the model's, has the rollup's own
-//     checkpoints and a valid certificate, and was not seen early.
+//     checkpoints and a valid certificate, and was not seen early. With workers, each recorded receipt has the rollup's
+//     checkpoint.
 //   - window: Between any two writes or resolutions, arbiter time advances by no more than real time, in which an
 //     outage counts as at most 1 s.
 //   - conservation, payouts, honest_bond: Every ledger that was read balances. Deposits, payouts and eliminations are

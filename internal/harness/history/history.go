@@ -12,7 +12,8 @@ import (
 )
 
 // Version is the version of the file format that Write produces. Version 2 adds the record kinds Withdrawal,
-// BridgeClaim, BridgeBalance and Junk, and optional header fields. It changes nothing that version 1 has.
+// BridgeClaim, BridgeBalance, Junk, Receipt and WorkerTasks, and optional header fields. It changes nothing that
+// version 1 has.
 const Version = 2
 
 // History is the record of one run. Times are nanoseconds of one monotonic clock since the start of the run.
@@ -46,6 +47,10 @@ type Load struct {
 	MaxPendingEpochs    int `json:"maxPendingEpochs"`
 	MaxPendingClaims    int `json:"maxPendingClaims"`
 	JunkSentPerMinute   int `json:"junkSentPerMinute"`
+	// These count the records of type Receipt, and the tasks in those of type WorkerTasks.
+	Receipts           int `json:"receipts,omitzero"`
+	CorrectWorkerTasks int `json:"correctWorkerTasks,omitzero"`
+	WrongWorkerTasks   int `json:"wrongWorkerTasks,omitzero"`
 }
 
 // Record is one entry of a history. Exactly one field is set.
@@ -58,6 +63,8 @@ type Record struct {
 	Withdrawal    *Withdrawal    `json:"withdrawal,omitempty"`
 	BridgeClaim   *BridgeClaim   `json:"bridgeClaim,omitempty"`
 	BridgeBalance *BridgeBalance `json:"bridgeBalance,omitempty"`
+	Receipt       *Receipt       `json:"receipt,omitempty"`
+	WorkerTasks   *WorkerTasks   `json:"workerTasks,omitempty"`
 	// Junk is the achieved number of junk messages a minute. The messages themselves are not recorded, so one that
 	// takes effect is reported as a submission that no client sent.
 	Junk int `json:"junk,omitempty"`
@@ -127,6 +134,19 @@ type Period struct {
 type Reference struct {
 	Epoch       protocol.Uint64 `json:"epoch"`
 	Checkpoints []protocol.Hash `json:"checkpoints"`
+}
+
+// Receipt is what an executor has signed for a segment's correct pre-root and seal.
+type Receipt struct {
+	Epoch    protocol.Uint64 `json:"epoch"`
+	Segment  protocol.Uint64 `json:"segment"`
+	PostRoot protocol.Hash   `json:"postRoot"`
+}
+
+// WorkerTasks counts the results that honest and lying workers have delivered since the previous such record.
+type WorkerTasks struct {
+	CorrectCount int `json:"correct"`
+	WrongCount   int `json:"wrong"`
 }
 
 // measureOverlap returns the total time that the periods share with the interval from start to end.

@@ -141,7 +141,10 @@ func (c *checker) checkLoad() {
 	if achieved.ReleasedWithdrawals < required.ReleasedWithdrawals ||
 		achieved.MaxPendingEpochs < required.MaxPendingEpochs ||
 		achieved.MaxPendingClaims < required.MaxPendingClaims ||
-		achieved.JunkSentPerMinute < required.JunkSentPerMinute {
+		achieved.JunkSentPerMinute < required.JunkSentPerMinute ||
+		achieved.Receipts < required.Receipts ||
+		achieved.CorrectWorkerTasks < required.CorrectWorkerTasks ||
+		achieved.WrongWorkerTasks < required.WrongWorkerTasks {
 		c.reportViolation(PromiseCompleteHistory, "the load reached %+v, expected at least %+v", achieved, required)
 	}
 }

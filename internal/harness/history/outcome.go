@@ -50,6 +50,19 @@ func (c *checker) checkServedRoots() {
 	}
 }
 
+// checkReceipts compares what the executors have signed with the rollup's checkpoints, whatever became of it.
+func (c *checker) checkReceipts() {
+	c.report.Receipts = len(c.receipts)
+	for _, receipt := range c.receipts {
+		if correct := c.references[receipt.Epoch]; receipt.Segment >= protocol.Uint64(len(correct)) {
+			c.reportViolation(PromiseCompleteHistory, "the checkpoint for %s was not read", formatJSON(receipt))
+		} else if receipt.PostRoot != correct[receipt.Segment] {
+			c.reportViolation(PromiseCorrectRoot, "an executor signed %s, but the rollup's checkpoint is %s",
+				formatJSON(receipt), correct[receipt.Segment])
+		}
+	}
+}
+
 // checkReleases compares the list of releases with the model's, and requires that only a guardian pauses the bridge.
 // The monitors and the bridges pause it for a wrong root or a lost entry, each of which is a violation too.
 func (c *checker) checkReleases() {

@@ -86,6 +86,13 @@ var defects = []defect{
 			"go a.offerMessage(context.WithoutCancel(ctx), message, encoded); var rejection error"},
 		{"internal/rollup/access.go", "waitUntilCurrent(ctx context.Context) error {", "$0 return nil;"},
 	}},
+	{"executor-trusts-workers", "worker_lie", history.PromiseCorrectRoot, []substitution{
+		{"internal/fleet/plan/job.go", "j.PostRoot, j.Err = j.trace[len(j.trace)-1].Root, nil",
+			"j.PostRoot, j.Err = cmp.Or(j.PostRoot, j.trace[len(j.trace)-1].Root), nil"},
+		{"internal/fleet/plan/job.go", "import (", `$0 "cmp";`},
+		{"internal/fleet/plan/result.go", "isAccepted := p.acceptResult(j, result)",
+			"$0; if result.End == p.layout.BlockCount && !isAccepted { j.PostRoot = result.Part.PostRoot }"},
+	}},
 	{"voters-sign-unchecked", "stolen_host", faultyhost.PromiseComputedRoot, []substitution{
 		{"internal/node/node.go", "options.RootCheck.IsDisabled =", "c.UnsafeSkipRootCheck = true; $0"},
 	}},

@@ -158,6 +158,9 @@ func (d defect) runChaos(ctx context.Context, directory string, seed int) ([]his
 	} else {
 		run.Args = append(run.Args, "--duration", "8s")
 	}
+	if strings.HasPrefix(d.faultKind, "worker_") {
+		run.Args = append(run.Args, "--workers", "2")
+	}
 	run.Stderr = &log
 	output, runErr := run.Output()
 	var report history.Report
