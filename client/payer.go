@@ -25,6 +25,10 @@ func (c *Client) VerifyLink(ctx context.Context, parentID protocol.Hash, root pr
 // VerifyRelease returns an invalid_proof error unless accepted contains the release's withdrawal. A payer calls it
 // before each payment, with the root that it has accepted for the release's epoch. An imported release always fails.
 func VerifyRelease(accepted protocol.Root, release protocol.Release) error {
+	return verifyRelease(new(opstack.ReleaseVerifier), accepted, &release)
+}
+
+func verifyRelease(verifier *opstack.ReleaseVerifier, accepted protocol.Root, release *protocol.Release) error {
 	if release.Imported || release.Proof == nil {
 		return protocol.Errorf(protocol.ReasonInvalidProof, "the release only marks withdrawal %s as spent",
 			release.WithdrawalHash)
@@ -33,5 +37,5 @@ func VerifyRelease(accepted protocol.Root, release protocol.Release) error {
 		return protocol.Errorf(protocol.ReasonInvalidProof,
 			"the release names epoch %d, but the root is that of epoch %d", release.Epoch, accepted.Epoch)
 	}
-	return opstack.VerifyRelease(accepted.Root, &release)
+	return verifier.VerifyRelease(accepted.Root, release)
 }

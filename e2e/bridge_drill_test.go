@@ -87,6 +87,7 @@ func (h *harness) attachDeployment(directory string) *harness {
 // The steps are those of "Recover from a wrong root" in docs/bridge.md.
 func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testing.T) {
 	options := newQuickOptions()
+	options.Bridge.WaitForClaims = true
 	options.Bridge.Hold = 0
 	old := startBridgeHarness(t, options)
 	require.NoError(t, old.DisableRootChecks()) // It stands for a bug that most of the voters' rollup nodes share.

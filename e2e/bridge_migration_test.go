@@ -18,6 +18,7 @@ import (
 func TestBridgeOfTheFirstReleaseMigratesAndIsImported(t *testing.T) {
 	governor := protocol.GenerateSigner()
 	options := newQuickOptions()
+	options.Bridge.WaitForClaims = true
 	options.Genesis.RuleVersion = 0
 	options.Bridge.Hold = 0
 	options.Counts[deployment.Bridge] = 2
@@ -28,7 +29,8 @@ func TestBridgeOfTheFirstReleaseMigratesAndIsImported(t *testing.T) {
 	settings, err := os.ReadFile(h.process.GetConfigPath())
 	require.NoError(t, err)
 	settingsWithoutKey, _, _ := strings.Cut(string(settings), "[key]")
-	oldSettings := regexp.MustCompile(`(?s)(rollup|peer)_urls = \[.*?\]`).ReplaceAllString(settingsWithoutKey, "")
+	oldSettings := regexp.MustCompile(`(?s)(rollup|peer)_urls = \[.*?\]|wait_for_claims = true`).
+		ReplaceAllString(settingsWithoutKey, "")
 	require.NoError(t, os.WriteFile(h.process.GetConfigPath(), []byte(oldSettings), 0o600))
 	h.process.Command[0] = devnettest.GetRelease1Binary(t)
 	h.restartBridge()

@@ -21,6 +21,7 @@ import (
 func TestBridgePaysOnceFromAnOldCopyAnEmptyDirectoryOrTwoProcesses(t *testing.T) {
 	const claimCount = 6
 	options := newQuickOptions()
+	options.Bridge.WaitForClaims = true
 	options.Bridge.Hold = 0
 	options.Counts[deployment.Bridge] = 2
 	h := startBridgeHarness(t, options, settlementServices...)
@@ -68,6 +69,7 @@ func TestBridgePaysOnceFromAnOldCopyAnEmptyDirectoryOrTwoProcesses(t *testing.T)
 
 func TestRestoreForgetsNoReleaseOfEitherBridge(t *testing.T) {
 	options := newQuickOptions()
+	options.Bridge.WaitForClaims = true
 	options.Bridge.Hold = 0
 	options.Counts[deployment.Bridge] = 2
 	h := startBridgeHarness(t, options, settlementServices...)
@@ -99,6 +101,7 @@ func TestRestoreForgetsNoReleaseOfEitherBridge(t *testing.T) {
 
 func TestWithdrawalCommandFailsOverAndUsesALaterRootOfAPrunedNode(t *testing.T) {
 	options := newQuickOptions()
+	options.Bridge.WaitForClaims = true
 	options.Counts[deployment.Bridge] = 2
 	h := startBridgeHarness(t, options, settlementServices...)
 	claim := h.prepareClaims(protocol.Address{1}, 1)[0]

@@ -55,6 +55,7 @@ func (h *bridgeHarness) claimUntilAnswered(claim bridge.WithdrawalClaim) {
 func TestBridgePaysExactlyOnceAcrossKills(t *testing.T) {
 	const killCount, claimsPerKill = 15, 4
 	options := newQuickOptions()
+	options.Bridge.WaitForClaims = true
 	options.Bridge.Hold = 0
 	h := startBridgeHarness(t, options, settlementServices...)
 	target, identity := protocol.Address{1}, protocol.GenerateSigner()

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/bridge"
+	"arbiter/internal/bridge/withdrawal"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
@@ -46,7 +47,7 @@ func (w falseWithdrawal) requireOnlyHonestWithdrawalPaid() {
 	honest := w.prepareClaims(user, 1)[0]
 	require.GreaterOrEqual(w.t, honest.Epoch, w.claim.Epoch)
 	w.requireRefusal(bridge.ReasonInvalidProof)
-	w.requireClaimOutcome(honest, "")
+	w.waitForWithdrawal(honest.Withdrawal.Hash().Hex(), withdrawal.StateReleased)
 	w.requireBridgeBalance(user, honest.Withdrawal.Value)
 	require.EqualValues(w.t, 1, w.getSummary().ReleaseCount)
 }

@@ -33,6 +33,7 @@ func (h *harness) consumeOutbox(payments map[protocol.Hash]protocol.Amount) {
 
 func TestNoSingleKeyPaysOrBlocksAWithdrawalAndACrashLosesNone(t *testing.T) {
 	options := newQuickOptions()
+	options.Bridge.WaitForClaims = true
 	options.Bridge.Hold = 0
 	h := startBridgeHarness(t, options, settlementServices...)
 	target := protocol.Address{1}
@@ -70,6 +71,7 @@ func TestNoSingleKeyPaysOrBlocksAWithdrawalAndACrashLosesNone(t *testing.T) {
 
 func TestClaimWithoutAQuorumSaysThatItMayStillBePaid(t *testing.T) {
 	options := newQuickOptions()
+	options.Bridge.WaitForClaims = true
 	options.Bridge.Hold = 0
 	h := startBridgeHarness(t, options, settlementServices...)
 	hash := h.prepareClaims(protocol.Address{1}, 1)[0].Withdrawal.Hash().Hex()

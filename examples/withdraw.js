@@ -1,12 +1,13 @@
 // Usage: node withdraw.js DEVNET_DIR
-// Withdraws from the rollup through the bridge, with viem's own OP Stack actions (docs/bridge.md).
+// Starts a withdrawal with viem's own OP Stack action, and waits until the bridge has paid it (docs/bridge.md).
 
+import { setTimeout } from "node:timers/promises";
 import { parseGwei } from "viem";
-import { getWithdrawals, publicActionsL2, walletActionsL2 } from "viem/op-stack";
+import { getWithdrawals, walletActionsL2 } from "viem/op-stack";
 import { callMethod, retryRefusals } from "./arbiter.js";
-import { arbiter, bridge, rollup, user } from "./devnet.js";
+import { bridge, rollup, user } from "./devnet.js";
 
-const client = rollup.extend(publicActionsL2()).extend(walletActionsL2());
+const client = rollup.extend(walletActionsL2());
 
 const hash = await client.initiateWithdrawal({
   account: user,
@@ -14,15 +15,14 @@ const hash = await client.initiateWithdrawal({
 });
 const receipt = await client.waitForTransactionReceipt({ hash });
 const [withdrawal] = getWithdrawals(receipt);
-const epoch = BigInt((await arbiter.callMethod("getRootForBlock", receipt.blockNumber)).epoch);
-console.log(`withdrawal ${withdrawal.withdrawalHash} is in block ${receipt.blockNumber} of epoch ${epoch}`);
+console.log(`withdrawal ${withdrawal.withdrawalHash} is in block ${receipt.blockNumber}`);
 
-const root = await arbiter.waitForRoot(epoch);
-console.log(`epoch ${epoch} resolved, with verified root ${root.root}`);
-
-const output = { outputIndex: epoch, outputRoot: root.root, l2BlockNumber: BigInt(root.l2BlockNumber) };
-const { l2OutputIndex, outputRootProof, withdrawalProof } = await client.buildProveWithdrawal({ output, withdrawal });
-const release = await retryRefusals(["epoch_unresolved", "hold_active"], () =>
-  callMethod(bridge, "bridge_claimWithdrawal", { l2OutputIndex, outputRootProof, withdrawalProof, withdrawal }),
-);
+// The bridge answers null until it has paid, and "recovering" while it catches up or holds the payment.
+let release = null;
+while (release === null) {
+  await setTimeout(500);
+  release = await retryRefusals(["recovering"], () =>
+    callMethod(bridge, "bridge_getRelease", withdrawal.withdrawalHash),
+  );
+}
 console.log(`the bridge released ${BigInt(release.value)} wei to ${release.target}`);

@@ -277,6 +277,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Bridge {{ $labels.instance }} holds releases that the arbiter already lists."
+      - alert: ArbiterPaymentsOverdue
+        expr: arbiter_bridge_overdue_epochs > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Bridge {{ $labels.instance }} has not paid all withdrawals of an epoch whose hold has ended."
       - alert: ArbiterBridgeBehind
         expr: arbiter_bridge_accepted_epoch < scalar(max(arbiter_replica_resolved_epoch offset 1m))
         for: 1m

@@ -455,6 +455,17 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'arbiter_bridge_overdue_epochs{instance="a"}', values: 0x9 1x30}
+    alert_rule_test:
+      - {alertname: ArbiterPaymentsOverdue, eval_time: 14m}
+      - alertname: ArbiterPaymentsOverdue
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Bridge a has not paid all withdrawals of an epoch whose hold has ended."}
+
+  - interval: 30s
+    input_series:
       - {series: 'arbiter_bridge_unpaid_releases{instance="a"}', values: 0x9 1x20}
       - {series: 'arbiter_bridge_unpaid_payouts{instance="b"}', values: 0x9 1x20}
     alert_rule_test:

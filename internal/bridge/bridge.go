@@ -1,5 +1,6 @@
-// Package bridge is the reference bridge and custodian. It follows certified roots, releases each proven rollup
-// withdrawal once, and executes each of the arbiter's payouts once. A table of balances stands in for L1.
+// Package bridge is the reference bridge and custodian. It follows certified roots, releases each rollup withdrawal
+// once, with or without a claim, and executes each of the arbiter's payouts once. A table of balances stands in
+// for L1.
 //
 // The arbiter's lists of releases and payouts are an outbox. Every bridge verifies them and derives the same balances,
 // so any number of bridges can run, each from any state of its data directory.
@@ -36,7 +37,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 		if err != nil {
 			return fmt.Errorf("rpc_listen: %w", err)
 		}
-		registerMetrics(runtime.Registry, f.store)
+		registerMetrics(runtime.Registry, f)
 		runtime.SetReadiness(f.checkReadiness)
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return server.Serve(ctx, listener) })
@@ -103,6 +104,14 @@ func withFollower(
 		defer node.Close()
 		options.proofSources = append(options.proofSources, node)
 	}
+	if len(settings.RollupURLs) > 0 && !settings.WaitForClaims {
+		nodes, err := opstack.NewFailoverClient(settings.RollupURLs, &domain.Genesis)
+		if err != nil {
+			return err
+		}
+		defer nodes.Close()
+		options.withdrawals, options.spoolDirectory = nodes, string(settings.DataDir)
+	}
 	for _, url := range settings.PeerURLs {
 		other, err := NewClient(url)
 		if err != nil {
@@ -121,7 +130,8 @@ func withFollower(
 	})
 }
 
-func registerMetrics(registerer prometheus.Registerer, s *store) {
+func registerMetrics(registerer prometheus.Registerer, f *follower) {
+	s := f.store
 	registerGauge := func(name, help string, getValue func(Totals) protocol.Uint64) {
 		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
 			func() float64 { return float64(getValue(s.getHeader().Totals)) }))
@@ -145,6 +155,8 @@ func registerMetrics(registerer prometheus.Registerer, s *store) {
 			}
 			return totals.UncreditedPayoutCount
 		})
+	registerGauge("arbiter_bridge_overdue_epochs", "Epochs past the hold whose automatic payment is incomplete.",
+		func(Totals) protocol.Uint64 { return f.countOverdueEpochs() })
 	registerGauge("arbiter_bridge_halted", "1 if the arbiter has contradicted the bridge's record, otherwise 0.",
 		func(totals Totals) protocol.Uint64 { return protocol.Uint64(min(1, len(totals.HaltCause))) })
 }

@@ -22,8 +22,13 @@ type Config struct {
 	RPCListen string             `toml:"rpc_listen" comment:"host:port of the bridge's JSON-RPC API."`
 	Hold      config.Duration    `toml:"hold" comment:"Unpaused running time from accepting a root to using it."`
 
-	RollupURLs []string `toml:"rollup_urls,omitempty" comment:"Nodes that prove version 2 releases."`
+	RollupURLs []string `toml:"rollup_urls,omitempty" comment:"Nodes from which the bridge reads withdrawals. It trusts none. Without any it pays only claims."`
 	PeerURLs   []string `toml:"peer_urls,omitempty" comment:"The other bridges. A certificate of another fork there halts this one."`
+
+	// WaitForClaims saves the arbiter 0.3 to 1.3 KB for each withdrawal that nobody claims. It is off because every
+	// user would need a second step. Set it if the releases must follow a policy of your own. See
+	// journal/automatic-payment.md.
+	WaitForClaims bool `toml:"wait_for_claims,omitempty" comment:"Release a withdrawal only when somebody claims it."`
 
 	Portal         protocol.Address `toml:"portal,omitzero" comment:"The L1 portal of a deployment without a vault. The bridge then never pays a withdrawal."`
 	SuccessorEpoch uint64           `toml:"successor_epoch,omitempty" comment:"First epoch whose releases the bridge never pays. Set it only if arbiter bridge import names it."`

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	formatVersion      = 3
+	formatVersion      = 4
 	storeDirectoryName = "record"
 )
 
@@ -150,7 +150,7 @@ func ReadRecord(dataDir string, genesisHash protocol.Hash) (protocol.BridgeRecor
 		record.Roots, rootsError = readRange[protocol.Root](s, tableRoots, 1, recorded.Epoch)
 		record.Deposits, depositsError = readRange[protocol.DepositRecord](s, tableDeposits, 1, recorded.DepositCount)
 		record.Payouts, payoutsError = readRange[protocol.Payout](s, tablePayouts, 1, recorded.PayoutCount)
-		record.Releases, releasesError = readRange[Release](s, tableReplicated, 1, recorded.getReplicatedCount())
+		record.Releases, releasesError = listReplicated(s.db)
 		rules, rulesError := readValue[recordedRules](s, tableRules.makeKey())
 		if rules != nil {
 			record.RuleVersion = rules.RuleVersion

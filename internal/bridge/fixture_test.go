@@ -44,6 +44,11 @@ type fakeArbiter struct {
 	unlinkedEpoch protocol.Uint64
 	// servedCount counts the items of all pages.
 	servedCount int
+	// batchTimes holds the arrival of each batch. The next droppedBatchCount are acknowledged without an effect.
+	batchTimes        []time.Time
+	droppedBatchCount int
+	// unresolvedCount is the number of sealed epochs after the roots.
+	unresolvedCount int
 }
 
 // newArbiter returns an arbiter with rule version 3 that accepts releases from bridgeSigner.
@@ -144,6 +149,7 @@ func (a *fakeArbiter) GetSummary(context.Context) (protocol.Summary, error) {
 		ResolvedEpoch: protocol.Uint64(len(a.roots)), ReleaseCount: protocol.Uint64(len(a.releases)),
 		DepositCount: protocol.Uint64(len(a.deposits)), PayoutCount: protocol.Uint64(len(a.payouts)),
 		RuleVersion: a.ruleVersion, ConfigVersion: a.getConfigVersion(), Bridge: a.control,
+		SealedEpoch: protocol.Uint64(len(a.roots) + a.unresolvedCount),
 	}
 	if len(a.roots) > 0 {
 		summary.ResolvedRoot = a.roots[len(a.roots)-1].Root
@@ -188,6 +194,12 @@ func (a *fakeArbiter) GetReleases(_ context.Context, from protocol.Uint64, limit
 	return getFakePage(a, &a.releases, from, limit)
 }
 
+func (a *fakeArbiter) GetPackedReleases(
+	ctx context.Context, from protocol.Uint64, limit int,
+) (protocol.Page[Release], error) {
+	return a.GetReleases(ctx, from, limit)
+}
+
 func (a *fakeArbiter) GetGovernance(
 	context.Context, protocol.Uint64, int,
 ) (page protocol.Page[protocol.GovernanceRecord], err error) {
@@ -208,9 +220,27 @@ func (a *fakeArbiter) SubmitAll(_ context.Context, submissions []*protocol.Submi
 	defer a.mutex.Unlock()
 	outcomes := make([]client.Outcome, len(submissions))
 	for index, submission := range submissions {
-		outcomes[index].Err = a.applyRelease(submission.Sender, *submission.Release)
+		if submission.ReleaseBatch != nil {
+			outcomes[index].Err = a.applyBatch(submission.Sender, submission.ReleaseBatch.Releases)
+		} else {
+			outcomes[index].Err = a.applyRelease(submission.Sender, *submission.Release)
+		}
 	}
 	return outcomes
+}
+
+func (a *fakeArbiter) applyBatch(sender protocol.Address, releases []protocol.Release) error {
+	a.batchTimes = append(a.batchTimes, time.Now())
+	if a.droppedBatchCount > 0 {
+		a.droppedBatchCount--
+		return nil
+	}
+	for _, release := range releases {
+		if err := a.applyRelease(sender, release); err != nil && protocol.GetReason(err) != ReasonAlreadyReleased {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *fakeArbiter) applyRelease(sender protocol.Address, release protocol.Release) error {

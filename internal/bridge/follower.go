@@ -31,17 +31,18 @@ const (
 	majorityPollInterval = time.Second
 	// holdSaveInterval is the most that a crash adds to a hold.
 	holdSaveInterval = time.Second
+	holdLease        = client.HoldLease
 )
 
 // arbiterClient is the part of client.Client that the bridge uses. It returns only roots with a verified certificate.
 type arbiterClient interface {
 	linkVerifier
+	client.ReleaseLister
 	GetConfig(ctx context.Context) (protocol.Config, error)
 	GetSummary(ctx context.Context) (protocol.Summary, error)
 	GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
 	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
 	GetPayouts(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
-	GetReleases(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[Release], error)
 	GetGovernance(
 		ctx context.Context, from protocol.Uint64, limit int,
 	) (protocol.Page[protocol.GovernanceRecord], error)
@@ -78,15 +79,22 @@ type followerOptions struct {
 	peers         []*peer
 	signers       []protocol.Address
 	hold          time.Duration
+	// withdrawals is nil if the bridge pays only claims.
+	withdrawals    withdrawalSource
+	spoolDirectory string
 }
 
 // follower keeps the record in step with the arbiter. Roots, releases and the bond lists each have their own poller, so
 // that neither a long list nor a root without a certificate delays anything else.
 type follower struct {
 	followerOptions
-	clock holdClock
-	// resolvedEpoch is that of the last summary.
-	resolvedEpoch atomic.Uint64
+	clock *client.HoldClock
+	// resolvedEpoch, sealedEpoch and listedCount are those of the last summary.
+	resolvedEpoch, sealedEpoch, listedCount atomic.Uint64
+	// paidEpoch is the last epoch whose automatic payment is complete.
+	paidEpoch atomic.Uint64
+	// truncationCount is the number of consecutive rounds that found other releases. The release poller owns it.
+	truncationCount int
 	// rootsCurrentAt is when fetchRoots last succeeded.
 	rootsCurrentAt atomic.Pointer[time.Time]
 	// isControlOmitted is the last result of pollMajority.
@@ -110,7 +118,7 @@ type follower struct {
 
 func newFollower(options followerOptions) *follower {
 	f := &follower{followerOptions: options}
-	f.clock.elapsed = options.store.getHeader().HoldTime
+	f.clock = client.NewHoldClock(options.store.getHeader().HoldTime)
 	f.rootsCurrentAt.Store(new(time.Time))
 	f.custody = newCustody(f)
 	f.trustedRoots = map[protocol.Uint64]protocol.Root{}
@@ -145,10 +153,16 @@ func (f *follower) checkCanPay() error {
 	if err := cmp.Or(f.store.getHeader().CheckNotHalted(), f.controlPoller.CheckReadiness()); err != nil {
 		return err
 	}
-	if idleTime := f.clock.getTimeSinceRenewal(); idleTime > holdLease {
+	if idleTime := f.clock.GetTimeSinceRenewal(); idleTime > holdLease {
 		return fmt.Errorf("no replica with a majority has answered for %s", idleTime.Round(time.Second))
 	}
-	return cmp.Or(f.releasePoller.CheckReadiness(), f.checkCanRelease(), f.custodyPoller.CheckReadiness())
+	err := cmp.Or(f.releasePoller.CheckReadiness(), f.checkCanRelease(), f.custodyPoller.CheckReadiness())
+	if errors.Is(err, service.ErrStarting) {
+		return protocol.Errorf(protocol.ReasonRecovering,
+			"the bridge is reading the arbiter's lists, and has %d of %d releases",
+			f.store.getHeader().getReplicatedCount(), f.listedCount.Load())
+	}
+	return err
 }
 
 // run follows the arbiter until ctx ends. A halted bridge keeps running, so that it can report the cause.
@@ -191,6 +205,10 @@ func (f *follower) followArbiter(ctx context.Context) error {
 		f.watchForPortal(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		f.payAutomatically(ctx)
+		return nil
+	})
 	for index := range f.peers {
 		group.Go(func() error { return f.watchPeer(ctx, index) })
 	}
@@ -226,6 +244,8 @@ func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
 		return summary, newRollbackError("root", summary.ResolvedEpoch, recorded.Epoch)
 	}
 	f.resolvedEpoch.Store(uint64(summary.ResolvedEpoch))
+	f.sealedEpoch.Store(uint64(summary.SealedEpoch))
+	f.listedCount.Store(uint64(summary.ReleaseCount))
 	return summary, f.checkLastRoot(ctx, summary)
 }
 
@@ -235,7 +255,7 @@ func (f *follower) synchronizeControl(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.clock.renewLease(summary.Bridge.Paused)
+	f.clock.RenewLease(summary.Bridge.Paused)
 	if err := f.saveControl(summary.Bridge); err != nil {
 		return err
 	}
@@ -255,7 +275,7 @@ func (f *follower) saveControl(control protocol.BridgeState) error {
 		control = control.Merge(permanent)
 		t.header.IsDenialUnconfirmed = control.DeniedEpoch != permanent.DeniedEpoch && len(f.replicas) > 1
 		t.header.ConfirmedDeniedEpoch = permanent.DeniedEpoch
-		holdTime := f.clock.getTime()
+		holdTime := f.clock.GetTime()
 		if control != t.header.Control || holdTime >= t.header.HoldTime+holdSaveInterval {
 			t.header.HoldTime = holdTime
 		}

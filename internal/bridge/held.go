@@ -1,7 +1,9 @@
 package bridge
 
 import (
-	"math"
+	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -11,46 +13,76 @@ import (
 // This file applies this bridge's own hold and the pause to every listed release. The arbiter knows no hold, and
 // accepts a guardian's release during a pause.
 
-func makeHeldKey(release Release) []byte {
-	return append(tableHeld.makeNumberKey(release.Epoch), release.WithdrawalHash[:]...)
-}
+// creditPageSize bounds the time for which one transaction keeps a new root from the record.
+const creditPageSize = 1024
+
+func makeHeldKey(release Release) []byte { return tableHeld.makePositionKey(getPosition(release)) }
 
 func makeHeldTargetKey(release Release) []byte {
 	return append(tableHeldTargets.makeKey(release.Target[:]...), release.WithdrawalHash[:]...)
 }
 
-// holdRelease keeps a verified release for creditHeldReleases.
+// holdRelease credits a verified release, or keeps it for creditHeldReleases.
 func (t *transaction) holdRelease(release Release) {
+	if t.payableEpoch != 0 && release.Epoch <= t.payableEpoch {
+		t.creditBalance(release.Target, release.Value)
+		return
+	}
+	key := makeHeldKey(release)
+	if t.header.HeldCount == 0 || bytes.Compare(key, tableHeld.makePositionKey(t.header.HeldFrom)) < 0 {
+		t.header.HeldFrom = getPosition(release)
+	}
 	t.header.HeldCount++
-	t.setValue(makeHeldKey(release), release.WithoutProof())
+	t.setValue(key, release.WithoutProof())
 	t.setValue(makeHeldTargetKey(release), release.Target)
 }
 
-// creditHeldReleases credits the releases whose roots have passed the hold. control must not be older than any of them.
-func (f *follower) creditHeldReleases(t *transaction, control protocol.BridgeState) error {
-	control = control.Merge(protocol.BridgeState{DeniedEpoch: t.header.Control.DeniedEpoch})
+// endHolds advances ClearedEpoch and sets payableEpoch. It returns false during a pause. control must not be older
+// than any release that the transaction credits.
+func (f *follower) endHolds(t *transaction, control protocol.BridgeState) bool {
+	recorded := t.header.Control
+	control = control.Merge(protocol.BridgeState{
+		DeniedEpoch: recorded.DeniedEpoch, Paused: recorded.Paused && recorded.Version > control.Version,
+	})
 	if control.Paused {
-		return nil
+		return false
 	}
 	for f.canClear(t, t.header.ClearedEpoch+1, control) {
 		t.header.ClearedEpoch++
 	}
-	if t.header.HeldCount == 0 {
+	t.payableEpoch = t.header.ClearedEpoch
+	for t.payableEpoch > 0 && !f.hasHoldEnded(t, t.payableEpoch) { // The operator has raised hold.
+		t.payableEpoch--
+	}
+	return true
+}
+
+// listPayableHeld returns the first limit held releases up to payableEpoch.
+func (t *transaction) listPayableHeld(limit int) []Release {
+	if t.header.HeldCount == 0 || t.header.HeldFrom.Epoch > t.payableEpoch {
 		return nil
 	}
-	lastEpoch := t.header.ClearedEpoch
-	for lastEpoch > 0 && !f.hasHoldEnded(t, lastEpoch) { // The operator has raised hold.
-		lastEpoch--
-	}
-	bounds := &pebble.IterOptions{LowerBound: tableHeld.makeKey(), UpperBound: tableHeld.makeNumberKey(lastEpoch + 1)}
-	releases, err := scanValues(t.batch, bounds, math.MaxInt, func(Release) bool { return true })
+	releases, err := scanValues(t.batch, &pebble.IterOptions{
+		LowerBound: tableHeld.makePositionKey(t.header.HeldFrom),
+		UpperBound: tableHeld.makeNumberKey(t.payableEpoch + 1),
+	}, limit, func(Release) bool { return true })
+	t.recordError(err)
+	return releases
+}
+
+// creditHeldReleases credits up to limit releases whose roots have passed the hold. It follows endHolds.
+func (f *follower) creditHeldReleases(t *transaction, control protocol.BridgeState, limit int) {
+	releases := t.listPayableHeld(limit)
 	for _, release := range releases {
 		t.creditHeldRelease(release)
+		t.header.HeldFrom = getPosition(release)
 	}
-	if control.DeniedEpoch != 0 {
+	if len(releases) == creditPageSize {
+		f.releasePoller.Wake()
+	}
+	if t.header.HeldCount > 0 && (control.DeniedEpoch != 0 || t.header.Control.DeniedEpoch != 0) {
 		f.creditTrustedReleases(t)
 	}
-	return err
 }
 
 // creditTrustedReleases credits the held releases that the trusted history has as paid, whether or not they are denied.
@@ -81,7 +113,7 @@ func (f *follower) canClear(t *transaction, epoch protocol.Uint64, control proto
 
 func (f *follower) hasHoldEnded(t *transaction, epoch protocol.Uint64) bool {
 	var root acceptedRoot
-	return t.getValue(tableRoots.makeNumberKey(epoch), &root) && f.clock.computeHoldLeft(&root, f.hold) == 0
+	return t.getValue(tableRoots.makeNumberKey(epoch), &root) && f.clock.ComputeHoldLeft(root.HoldStart, f.hold) == 0
 }
 
 // ErrCreditHeld means that the arbiter lists a payment that the bridge has verified and not credited.
@@ -96,14 +128,19 @@ func (CreditHeldError) Unwrap() error { return ErrCreditHeld }
 
 // checkBalanceIsComplete returns ErrCreditHeld if the hold or a pause delays a credit to address.
 func checkBalanceIsComplete(reader pebble.Reader, recorded header, address protocol.Address) error {
-	targets, err := scanTable[protocol.Address](reader, tableHeldTargets.makeKey(address[:]...), 1)
-	if err != nil {
-		return err
+	if recorded.HeldCount > 0 {
+		prefix := tableHeldTargets.makeKey(address[:]...)
+		end := slices.Concat(prefix, bytes.Repeat([]byte{0xff}, len(protocol.Hash{})+1))
+		bounds := &pebble.IterOptions{LowerBound: prefix, UpperBound: end}
+		targets, err := scanValues(reader, bounds, 1, func(protocol.Address) bool { return true })
+		if err != nil || len(targets) > 0 {
+			return cmp.Or(err, ErrCreditHeld)
+		}
 	}
 	var lastPayout protocol.Uint64
-	_, err = decodeValue(reader, tableLastPayouts.makeKey(address[:]...), &lastPayout)
+	_, err := decodeValue(reader, tableLastPayouts.makeKey(address[:]...), &lastPayout)
 	hasPausedPayout := recorded.ArePayoutsPaused && lastPayout > recorded.PayoutCount-recorded.UncreditedPayoutCount
-	if hasPausedPayout || (len(targets) > 0 && targets[0] == address) {
+	if hasPausedPayout {
 		return ErrCreditHeld
 	}
 	return err

@@ -39,15 +39,11 @@ func (s submitter) importReleases(ctx context.Context, source ReleaseSource) (in
 	if summary.RuleVersion < protocol.RuleVersion2 {
 		return 0, errors.New("the cluster has rule version 1, which has no list of releases")
 	}
+	s.ruleVersion = summary.RuleVersion
 	releaseCount := 0
 	err = source(ctx, s.domain, func(releases []Release) error {
 		releaseCount += len(releases)
-		for page := range slices.Chunk(releases, pageSize) {
-			if err := s.resubmitReleases(ctx, page); err != nil {
-				return err
-			}
-		}
-		return nil
+		return s.resubmitReleases(ctx, releases)
 	})
 	if protocol.GetReason(err) == protocol.ReasonUnauthorized && summary.Bridge.Open {
 		return 0, fmt.Errorf("%w; see 'arbiter governance draft --spent'", err)
@@ -147,7 +143,7 @@ func NewBridgeSource(settings Config) ReleaseSource {
 
 // listSpentReleases returns the recorded releases with their proofs, except the unpaid ones.
 func listSpentReleases(reader pebble.Reader) ([]Release, error) {
-	replicated, replicatedError := scanTable[Release](reader, tableReplicated.makeKey(), math.MaxInt)
+	replicated, replicatedError := listReplicated(reader)
 	unreplicated, unreplicatedError := scanTable[Release](reader, tableUnreplicated.makeKey(), math.MaxInt)
 	unpaid, unpaidError := scanTable[Release](reader, tableUnpaid.makeKey(), math.MaxInt)
 	unpaidHashes := map[protocol.Hash]bool{}

@@ -14,6 +14,9 @@ func (t *transaction) migrateRecord() error {
 		return nil
 	}
 	t.header.FormatVersion = formatVersion
+	if storedVersion == 3 { // Format 4 only adds an encoding.
+		return nil
+	}
 	// The earlier release has credited payouts against these deposits, so they count as verified.
 	deposits, err := scanTable[protocol.DepositRecord](t.batch, tableDeposits.makeKey(), math.MaxInt)
 	for _, deposit := range deposits {

@@ -67,6 +67,13 @@ func (f *follower) watchForPortal(ctx context.Context) {
 	})
 }
 
+// isPortalReported asks the replicas once, because watchForPortal may have had no answer yet.
+func (f *follower) isPortalReported(ctx context.Context) bool {
+	reader := quorum.Reader[portalSource, bool]{Nodes: f.portalSources, Query: checkReportsPortal, Timeout: rootTimeout}
+	_, _, err := reader.ReadMajority(ctx, quorum.IsEqual, quorum.FailEarly)
+	return err == nil
+}
+
 func checkReportsPortal(ctx context.Context, source portalSource) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()

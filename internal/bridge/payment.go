@@ -2,22 +2,22 @@ package bridge
 
 import (
 	"cmp"
-	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
 // This file is the payer. It trusts neither the replica that lists a release nor the bridge that submitted it.
 
-func makeUnpaidKey(release Release) []byte {
-	return append(tableUnpaid.makeNumberKey(release.Epoch), release.WithdrawalHash[:]...)
-}
+func makeUnpaidKey(release Release) []byte { return tableUnpaid.makePositionKey(getPosition(release)) }
 
 // payRelease holds a release that is new to the record, or keeps it in tableUnpaid. An unpaid release delays no other.
-func (t *transaction) payRelease(release Release) {
+func (t *transaction) payRelease(checked client.CheckedRelease) {
+	release := checked.ReleaseRecord
 	if release.Imported {
 		return
 	}
@@ -28,7 +28,8 @@ func (t *transaction) payRelease(release Release) {
 		t.payUnproven(release)
 		return
 	}
-	if t.isProven(release) {
+	// The root can have been recorded since the check.
+	if (checked.IsProven && !t.header.hasOtherPayer(release.Epoch)) || t.isProven(release) {
 		t.holdRelease(release)
 		return
 	}
@@ -44,20 +45,27 @@ func (t *transaction) isProven(release Release) bool {
 		opstack.VerifyRelease(root.Root, &release.Release) == nil
 }
 
-// payWaitingReleases holds the releases that preceded the certificate of epoch, which has just been recorded.
-func (t *transaction) payWaitingReleases(epoch protocol.Uint64) {
-	if t.header.UnpaidCount == 0 {
-		return
+// payWaitingReleases checks up to limit releases that preceded the certificates of their roots, and holds the proven
+// ones. It reports whether more may remain.
+func (t *transaction) payWaitingReleases(limit int) bool {
+	if t.header.UnpaidCount == 0 || t.header.UncheckedFrom.Epoch > t.header.Epoch {
+		return false
 	}
-	bounds := &pebble.IterOptions{
-		LowerBound: tableUnpaid.makeNumberKey(epoch), UpperBound: tableUnpaid.makeNumberKey(epoch + 1),
-	}
-	releases, err := scanValues(t.batch, bounds, math.MaxInt, t.isProven)
+	releases, err := scanValues(t.batch, &pebble.IterOptions{
+		LowerBound: tableUnpaid.makePositionKey(t.header.UncheckedFrom),
+		UpperBound: tableUnpaid.makeNumberKey(t.header.Epoch + 1),
+	}, limit+1, func(Release) bool { return true })
 	t.recordError(err)
-	for _, release := range releases {
-		t.deleteUnpaid(release)
-		t.holdRelease(release)
+	t.header.UncheckedFrom = releasePosition{Epoch: t.header.Epoch + 1}
+	for index, release := range releases {
+		if index == limit {
+			t.header.UncheckedFrom = getPosition(release)
+		} else if t.isProven(release) {
+			t.deleteUnpaid(release)
+			t.holdRelease(release)
+		}
 	}
+	return len(releases) > limit
 }
 
 func (t *transaction) deleteUnpaid(release Release) {
@@ -95,4 +103,60 @@ func (s *store) findRelease(withdrawalHash protocol.Hash) (release *Release, err
 		return err
 	})
 	return release, err
+}
+
+// releaseState is what the record knows of a withdrawal. Each value implies the previous ones.
+type releaseState int
+
+const (
+	// releaseOpen has no release, or an unpaid one.
+	releaseOpen releaseState = iota
+	// releaseSpent can be imported or uncredited.
+	releaseSpent
+	// releaseProven is held or credited.
+	releaseProven
+)
+
+func readReleaseState(reader pebble.Reader, totals Totals, withdrawalHash protocol.Hash) (releaseState, error) {
+	var recorded Release
+	if exists, err := decodeValue(reader, makeReleaseKey(withdrawalHash), &recorded); !exists {
+		return releaseOpen, err
+	}
+	if totals.UnpaidCount > 0 {
+		if isUnpaid, err := decodeValue(reader, makeUnpaidKey(recorded), new(Release)); isUnpaid || err != nil {
+			return releaseOpen, err
+		}
+	}
+	if totals.UncreditedCount > 0 {
+		isUncredited, err := decodeValue(reader, makeUncreditedKey(withdrawalHash), new(protocol.Hash))
+		if isUncredited || err != nil {
+			return releaseSpent, err
+		}
+	}
+	if recorded.Imported {
+		return releaseSpent, nil
+	}
+	return releaseProven, nil
+}
+
+// removeRecorded returns those of releases whose withdrawals have not reached removedState.
+func (s *store) removeRecorded(
+	releases []protocol.Release, removedState releaseState,
+) (remaining []protocol.Release, err error) {
+	// Short views let the transactions proceed.
+	for page := range slices.Chunk(releases, pageSize) {
+		err = cmp.Or(err, s.viewState(func(reader pebble.Reader) error {
+			totals := s.getHeader().Totals
+			for _, release := range page {
+				state, err := readReleaseState(reader, totals, release.WithdrawalHash)
+				if err != nil {
+					return err
+				} else if state < removedState {
+					remaining = append(remaining, release)
+				}
+			}
+			return nil
+		}))
+	}
+	return remaining, err
 }

@@ -14,8 +14,8 @@ import (
 // Nothing proves a peer's ClearedEpoch. This file computes an upper bound on the time for which any bridge can have
 // held a root before its denial, from the summaries of a majority of the replicas.
 
-// observations define the unpaused time: the Unix time, less the intervals in which no bridge's holdClock can have run.
-// It advances at least as fast as every holdClock, also while this bridge is stopped.
+// observations define the unpaused time: the Unix time, less the intervals in which no bridge's HoldClock can have run.
+// It advances at least as fast as every HoldClock, also while this bridge is stopped.
 type observations struct {
 	PausedTime time.Duration `json:"pausedTime"`
 	// PausedUntil is the Unix time up to which PausedTime covers the current pause, or 0 outside of a pause.

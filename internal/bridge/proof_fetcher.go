@@ -83,9 +83,13 @@ func (s *store) findUncredited(firstKey []byte) (release *Release, err error) {
 	err = s.viewState(func(reader pebble.Reader) error {
 		hashes, err := scanTable[protocol.Hash](reader, firstKey, 1)
 		if len(hashes) > 0 {
-			_, err = decodeValue(reader, makeReleaseKey(hashes[0]), &release)
+			release = new(Release)
+			_, err = decodeValue(reader, makeReleaseKey(hashes[0]), release)
 		}
 		return err
 	})
-	return release, err
+	if err != nil {
+		return nil, err
+	}
+	return release, nil
 }

@@ -110,7 +110,7 @@ func (f *follower) checkClaim(ctx context.Context, claim WithdrawalClaim, hold t
 	if err := f.checkControl(claim.Epoch); err != nil {
 		return err
 	}
-	if holdLeft := f.clock.computeHoldLeft(root, hold); holdLeft > 0 {
+	if holdLeft := f.clock.ComputeHoldLeft(root.HoldStart, hold); holdLeft > 0 {
 		return protocol.Errorf(ReasonHoldActive, "the hold on the root of epoch %d ends in %s",
 			claim.Epoch, holdLeft.Round(time.Millisecond))
 	}

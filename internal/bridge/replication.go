@@ -1,23 +1,24 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"arbiter/client"
 	"arbiter/protocol"
 )
 
 // errReleasesDiffer means that the recorded releases are not a prefix of the arbiter's.
 var errReleasesDiffer = errors.New("the arbiter has lost or changed recorded releases, which will be resubmitted")
 
-// replicatedRelease is an item of the arbiter's list, and the hash chain over the items before it.
-type replicatedRelease struct {
-	Release
-	PreviousHash protocol.Hash `json:"previousHash"`
-}
+// minTruncatedCount is the number of last releases that the bridge reads again after it has found a difference. It
+// doubles until the lists agree.
+const minTruncatedCount = 4096
 
 func newReleaseSource(arbiter arbiterClient) source[Release] {
 	getNumber := func(release Release) protocol.Uint64 { return release.Number }
@@ -58,35 +59,58 @@ func (f *follower) copyReleases(ctx context.Context) error {
 	if err := f.saveReleases(ctx, nil, summary.Bridge); err != nil {
 		return err
 	}
-	first := f.store.getHeader().getReplicatedCount() + 1
-	err = newReleaseSource(f.arbiter).visitPages(ctx, first, summary.ReleaseCount, func(releases []Release) error {
-		f.waitForRoots(ctx, releases)
-		return f.saveReleases(ctx, releases, summary.Bridge)
-	})
+	err = f.copyPages(ctx, summary)
 	if err == nil && f.store.getHeader().ReleaseHash != summary.ReleaseHash {
 		err = errReleasesDiffer
 	}
 	if err == nil {
+		f.truncationCount = 0
 		return errors.Join(f.store.requireProofsFrom(summary.RuleVersion), f.saveRestoreInputs(summary))
 	}
-	for errors.Is(err, errReleasesDiffer) && f.store.getHeader().getReplicatedCount() > 0 {
-		if err := f.store.updateState((*transaction).truncateReplicated); err != nil {
-			return err
-		}
+	if errors.Is(err, errReleasesDiffer) {
+		return cmp.Or(f.truncateReleases(summary.ReleaseCount), err)
 	}
 	return err
 }
 
+func (f *follower) copyPages(ctx context.Context, summary protocol.Summary) error {
+	reader := client.ReleaseReader{Lister: f.arbiter, GetAcceptedRoot: f.waitForRoot}
+	for releases, err := range reader.ReadPages(ctx, f.store.getHeader().getReplicatedCount()+1, summary) {
+		if err == nil {
+			err = f.saveReleases(ctx, releases, summary.Bridge)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// truncateReleases marks the last replicated releases as unreplicated, among them all after listedCount.
+func (f *follower) truncateReleases(listedCount protocol.Uint64) error {
+	keptCount := min(listedCount, f.store.getHeader().getReplicatedCount())
+	keptCount -= min(keptCount, minTruncatedCount<<min(f.truncationCount, 32))
+	f.truncationCount++
+	for f.store.getHeader().getReplicatedCount() > keptCount {
+		if err := f.store.updateState((*transaction).truncateReplicated); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 var errConfirmationDue = errors.New("a credit or the end of a hold needs a confirmed bridge state")
 
-// saveReleases appends releases, and credits all that are due. control is one replica's, so it is confirmed first,
-// unless nothing would change.
-func (f *follower) saveReleases(ctx context.Context, releases []Release, control protocol.BridgeState) error {
+// saveReleases appends releases, and credits one page of those that are due. control is one replica's, so it is
+// confirmed first, unless nothing would change.
+func (f *follower) saveReleases(
+	ctx context.Context, releases []client.CheckedRelease, control protocol.BridgeState,
+) error {
 	if len(releases) == 0 {
 		err := f.store.updateState(func(t *transaction) error {
 			previous := t.header
-			if err := f.creditHeldReleases(t, control); err != nil || t.header == previous {
-				return err
+			if f.updateReleases(t, nil, control, 1); t.header == previous {
+				return nil
 			}
 			return errConfirmationDue // This discards the transaction.
 		})
@@ -99,29 +123,38 @@ func (f *follower) saveReleases(ctx context.Context, releases []Release, control
 		return err
 	}
 	return f.store.updateState(func(t *transaction) error {
-		for _, release := range releases {
-			t.saveReplicated(release)
-		}
-		return f.creditHeldReleases(t, control)
+		f.updateReleases(t, releases, control, creditPageSize)
+		return nil
 	})
 }
 
-// waitForRoots lets the record reach the epochs of releases, so that a starting bridge does not report that it has
-// caught up while they are unpaid. It returns after a round without a new root, because a certificate may never come.
-func (f *follower) waitForRoots(ctx context.Context, releases []Release) {
-	for {
-		recordedEpoch := f.store.getHeader().Epoch
-		lacksRoot := func(release Release) bool { return release.Proof != nil && release.Epoch > recordedEpoch }
-		if !slices.ContainsFunc(releases, lacksRoot) {
-			return
-		}
+// updateReleases appends releases, and advances up to limit earlier ones that wait for a root or a hold.
+func (f *follower) updateReleases(
+	t *transaction, releases []client.CheckedRelease, control protocol.BridgeState, limit int,
+) {
+	isUnpaused := f.endHolds(t, control)
+	if t.payWaitingReleases(limit) {
+		f.releasePoller.Wake()
+	}
+	t.saveReplicated(releases)
+	if isUnpaused {
+		f.creditHeldReleases(t, control, limit)
+	}
+}
+
+// waitForRoot lets the record reach epoch, so that a starting bridge does not report that it has caught up while its
+// releases are unpaid. It returns nil after a round without a new root, because a certificate may never come.
+func (f *follower) waitForRoot(ctx context.Context, epoch protocol.Uint64) (*protocol.Root, error) {
+	for recordedEpoch := f.store.getHeader().Epoch; recordedEpoch < epoch; {
 		roundContext, cancel := context.WithTimeout(ctx, rootTimeout)
 		_ = f.rootPoller.RequestRound(roundContext) // The record shows whether the round has made progress.
 		cancel()
 		if f.store.getHeader().Epoch == recordedEpoch {
-			return
+			break
 		}
+		recordedEpoch = f.store.getHeader().Epoch
 	}
+	return readValue[protocol.Root](f.store, tableRoots.makeNumberKey(epoch))
 }
 
 // listResubmittable returns one page of the releases that the arbiter lacks and would accept now.
@@ -137,14 +170,18 @@ func (f *follower) listResubmittable() (releases []Release, err error) {
 		LowerBound: tableUnreplicated.makeKey(), UpperBound: (tableUnreplicated + 1).makeKey(),
 	}
 	err = f.store.viewState(func(reader pebble.Reader) (err error) {
-		releases, err = scanValues(reader, bounds, pageSize, isAccepted)
+		releases, err = scanValues(reader, bounds, protocol.MaxBatchReleaseCount, isAccepted)
 		return err
 	})
 	return releases, err
 }
 
 func (f *follower) getSubmitter() submitter {
-	return submitter{domain: f.domain, arbiter: f.arbiter, signer: f.signer}
+	s := submitter{domain: f.domain, arbiter: f.arbiter, signer: f.signer}
+	if rules := f.rules.Load(); rules != nil {
+		s.ruleVersion = rules.RuleVersion
+	}
+	return s
 }
 
 func makeReleaseKey(withdrawalHash protocol.Hash) []byte {
@@ -155,42 +192,63 @@ func makeUnreplicatedKey(release Release) []byte {
 	return append(tableUnreplicated.makeNumberKey(release.Number), release.WithdrawalHash[:]...)
 }
 
-// saveReplicated appends the next item of the arbiter's list, and pays it unless it is already recorded.
-func (t *transaction) saveReplicated(release Release) {
-	var recorded Release
-	switch {
-	case !t.getValue(makeReleaseKey(release.WithdrawalHash), &recorded):
-		t.header.ReleaseCount++
-		t.payRelease(release)
-	case t.getValue(makeUnreplicatedKey(recorded), &recorded):
-		t.header.UnreplicatedCount--
-		t.deleteValue(makeUnreplicatedKey(recorded))
-	default:
-		t.recordError(errReleasesDiffer) // It is recorded under an earlier number.
+// saveReplicated appends the next items of the arbiter's list, and pays those that are not already recorded.
+func (t *transaction) saveReplicated(releases []client.CheckedRelease) {
+	if len(releases) == 0 {
+		return
 	}
-	t.setValue(makeReleaseKey(release.WithdrawalHash), release.WithoutProof())
-	t.setValue(tableReplicated.makeNumberKey(release.Number), replicatedRelease{release, t.header.ReleaseHash})
-	t.header.ReleaseHash = protocol.ChainRelease(t.header.ReleaseHash, release.Release)
+	chunk := releaseChunk{PreviousHash: t.header.ReleaseHash, Releases: make([]Release, len(releases))}
+	for index, release := range releases {
+		key := makeReleaseKey(release.WithdrawalHash)
+		var recorded Release
+		switch {
+		case !t.getValue(key, &recorded):
+			t.header.ReleaseCount++
+			t.payRelease(release)
+		case t.getValue(makeUnreplicatedKey(recorded), &recorded):
+			t.header.UnreplicatedCount--
+			t.deleteValue(makeUnreplicatedKey(recorded))
+		default:
+			t.recordError(errReleasesDiffer) // It is recorded under an earlier number.
+		}
+		t.setValue(key, release.WithoutProof())
+		t.header.ReleaseHash = protocol.ChainRelease(t.header.ReleaseHash, release.Release)
+		chunk.Releases[index] = release.ReleaseRecord
+	}
+	t.setValue(tableReplicated.makeNumberKey(releases[len(releases)-1].Number), chunk)
 }
 
-// truncateReplicated marks the last page of replicated releases as unreplicated. It forgets the unpaid ones, so that a
-// replica that has listed a false release does not block the true one.
+// truncateReplicated marks at least one page of replicated releases as unreplicated. It forgets the unpaid ones, so
+// that a replica that has listed a false release does not block the true one.
 func (t *transaction) truncateReplicated() error {
 	count := t.header.getReplicatedCount()
-	firstKey := tableReplicated.makeNumberKey(count + 1 - min(count, pageSize))
-	releases, err := scanTable[replicatedRelease](t.batch, firstKey, pageSize)
-	for _, release := range slices.Backward(releases) {
-		t.deleteValue(tableReplicated.makeNumberKey(release.Number))
-		t.header.ReleaseHash = release.PreviousHash
-		if t.getValue(makeUnpaidKey(release.Release), new(Release)) {
-			t.deleteUnpaid(release.Release)
-			t.deleteValue(makeReleaseKey(release.WithdrawalHash))
-			t.header.ReleaseCount--
-		} else {
-			t.markUnreplicated(release.Release)
+	chunks, err := scanValues(t.batch, &pebble.IterOptions{
+		LowerBound: tableReplicated.makeNumberKey(count + 1 - min(count, pageSize)),
+		UpperBound: tableReplicated.makeNumberKey(count + 1),
+	}, pageSize, func(releaseChunk) bool { return true })
+	for _, chunk := range slices.Backward(chunks) {
+		t.deleteValue(tableReplicated.makeNumberKey(chunk.Releases[len(chunk.Releases)-1].Number))
+		t.header.ReleaseHash = chunk.PreviousHash
+		for _, release := range chunk.Releases {
+			if t.getValue(makeUnpaidKey(release), new(Release)) {
+				t.deleteUnpaid(release)
+				t.deleteValue(makeReleaseKey(release.WithdrawalHash))
+				t.header.ReleaseCount--
+			} else {
+				t.markUnreplicated(release)
+			}
 		}
 	}
 	return err
+}
+
+// listReplicated returns the recorded prefix of the arbiter's list.
+func listReplicated(reader pebble.Reader) (releases []Release, err error) {
+	chunks, err := scanTable[releaseChunk](reader, tableReplicated.makeKey(), math.MaxInt)
+	for _, chunk := range chunks {
+		releases = append(releases, chunk.Releases...)
+	}
+	return releases, err
 }
 
 func (t *transaction) markUnreplicated(release Release) {

@@ -21,7 +21,7 @@ const maxLinkRequests = 32
 type acceptedRoot struct {
 	protocol.Root
 	AcceptedAt time.Time `json:"acceptedAt"`
-	// HoldStart is the reading of the holdClock at AcceptedAt.
+	// HoldStart is the reading of the HoldClock at AcceptedAt.
 	HoldStart time.Duration `json:"holdStart"`
 	// UnresolvedAt is observations.CaughtUpAt at AcceptedAt.
 	UnresolvedAt time.Duration `json:"unresolvedAt,omitzero"`
@@ -164,10 +164,11 @@ func (f *follower) saveRoots(roots []protocol.Root, checkpoints [][]protocol.Has
 			t.getValue(tableRoots.makeNumberKey(t.header.Epoch), &parent)
 			if f.isLinkTrusted(root.Epoch) || root.Extends(parent.ClaimID, checkpoints[index]) {
 				acceptedEpoch = root.Epoch
-				t.header.HoldTime = f.clock.getTime()
+				t.header.HoldTime = f.clock.GetTime()
 				t.appendRoot(root, checkpoints[index])
 			}
 		}
+		t.payWaitingReleases(pageSize)
 		return nil
 	})
 	if err == nil && acceptedEpoch > 0 {
@@ -190,7 +191,6 @@ func (t *transaction) appendRoot(root protocol.Root, checkpoints []protocol.Hash
 		link := rootLink{ClaimID: root.ClaimID, Checkpoints: protocol.HashesToBytes(checkpoints)}
 		t.setValue(tableCheckpoints.makeNumberKey(root.Epoch), link)
 	}
-	t.payWaitingReleases(root.Epoch)
 }
 
 // checkLastRoot compares the last root that both the summary's history and the record have.

@@ -46,6 +46,9 @@ func (r *rpcService) GetStatus() Status {
 		Genesis: r.follower.domain.Genesis,
 		Signers: r.settings.Signers,
 		HoldMs:  roundUpToMilliseconds(time.Duration(r.settings.Hold)),
+
+		PaysAutomatically: r.follower.paysAutomatically(),
+		PaidEpoch:         protocol.Uint64(r.follower.paidEpoch.Load()),
 	}
 	if err := r.follower.checkCanPay(); err != nil {
 		status.NotReadyCause = convertOutage(err).Error() // The client's errors can hold a private URL.
@@ -65,7 +68,7 @@ func (r *rpcService) GetRoot(epoch protocol.Uint64) (*HeldRoot, error) {
 	if root == nil || err != nil {
 		return nil, err
 	}
-	holdLeft := r.follower.clock.computeHoldLeft(root, time.Duration(r.settings.Hold))
+	holdLeft := r.follower.clock.ComputeHoldLeft(root.HoldStart, time.Duration(r.settings.Hold))
 	return &HeldRoot{Root: root.Root, HoldLeftMs: roundUpToMilliseconds(holdLeft)}, nil
 }
 

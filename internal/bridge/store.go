@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"arbiter/internal/platform/pebbledb"
 	"arbiter/protocol"
@@ -28,7 +28,7 @@ type header struct {
 	ReleaseHash protocol.Hash `json:"releaseHash"`
 	// VerifiedFunds is the sum of the verified deposits, less the credited payouts.
 	VerifiedFunds protocol.Amount `json:"verifiedFunds"`
-	// HoldTime is a past reading of the holdClock, not before the start of any hold.
+	// HoldTime is a past reading of the HoldClock, not before the start of any hold.
 	HoldTime time.Duration `json:"holdTime"`
 	// RequiresProofs is set once the record has every release from before rule version 3.
 	RequiresProofs bool `json:"requiresProofs"`
@@ -47,6 +47,12 @@ type header struct {
 	ArePayoutsPaused bool `json:"arePayoutsPaused,omitzero"`
 	// Observations advance only while the bridge has peers and pays withdrawals.
 	Observations observations `json:"observations,omitzero"`
+	// PaidUntil is a position before which the record has a spent release for every withdrawal.
+	PaidUntil paymentCursor `json:"paidUntil,omitzero"`
+	// No key of tableHeld is below HeldFrom, so that a scan skips the deleted ones. The releases in tableUnpaid below
+	// UncheckedFrom have failed against their roots.
+	HeldFrom      releasePosition `json:"heldFrom,omitzero"`
+	UncheckedFrom releasePosition `json:"uncheckedFrom,omitzero"`
 	// Replaced is the watermark at the last start. It exceeds the record only after damage.
 	Replaced watermark `json:"replaced,omitzero"`
 }
@@ -79,6 +85,11 @@ var errDamaged = errors.New("the record is damaged")
 
 func openStore(directory string, options *pebble.Options) (*store, error) {
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
+	// A mass exit reads and writes several keys for each withdrawal, and all of them are hashes.
+	options.CacheSize, options.MemTableSize, options.MemTableStopWritesThreshold = 64<<20, 16<<20, 4
+	options.L0CompactionThreshold, options.L0StopWritesThreshold, options.LBaseMaxBytes = 8, 1000, 256<<20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebbledb.Open(directory, options)
 	if err != nil {
 		// An error of the operating system, other than a missing file, says nothing about the content.
@@ -122,6 +133,7 @@ func (s *store) updateState(body func(*transaction) error) error {
 	t := &transaction{batch: s.db.NewIndexedBatch(), header: s.getHeader()}
 	defer t.batch.Close()
 	bodyError := body(t)
+	t.writeCredits()
 	if t.header != s.getHeader() {
 		t.setValue(tableHeader.makeKey(), t.header)
 	}
@@ -157,7 +169,11 @@ func (s *store) viewState(body func(pebble.Reader) error) error {
 // readValue returns the value of key, or nil if there is none.
 func readValue[T any](s *store, key []byte) (value *T, err error) {
 	err = s.viewState(func(reader pebble.Reader) error {
-		_, err := decodeValue(reader, key, &value)
+		decoded := new(T)
+		exists, err := decodeValue(reader, key, decoded)
+		if exists {
+			value = decoded
+		}
 		return err
 	})
 	return value, err
@@ -183,7 +199,7 @@ func decodeValue(reader pebble.Reader, key []byte, target any) (bool, error) {
 		return false, nil
 	}
 	if err == nil {
-		err = errors.Join(json.Unmarshal(value, target), closer.Close())
+		err = errors.Join(unmarshalValue(value, target), closer.Close())
 	}
 	if err != nil {
 		return false, fmt.Errorf("read key %x: %w", key, err)
@@ -209,7 +225,7 @@ func scanValues[T any](
 	items := []T{}
 	for iterator.First(); iterator.Valid() && len(items) < limit; iterator.Next() {
 		var item T
-		if err := json.Unmarshal(iterator.Value(), &item); err != nil {
+		if err := unmarshalValue(iterator.Value(), &item); err != nil {
 			return nil, fmt.Errorf("read key %x: %w", iterator.Key(), err)
 		}
 		if isSelected(item) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"arbiter/client"
 	"arbiter/protocol"
@@ -14,6 +15,8 @@ type submitter struct {
 	domain  *protocol.Domain
 	arbiter arbiterClient
 	signer  protocol.DigestSigner
+	// ruleVersion is not above that of the arbiter.
+	ruleVersion protocol.Uint64
 }
 
 func (s submitter) submitAll(ctx context.Context, submissions ...*protocol.Submission) ([]client.Outcome, error) {
@@ -39,20 +42,51 @@ func (s submitter) openList(ctx context.Context) error {
 	return nil
 }
 
-// resubmitReleases adds earlier payments to the arbiter's list, unless it has them. One without a proof is imported.
-func (s submitter) resubmitReleases(ctx context.Context, releases []Release) error {
-	var submissions []*protocol.Submission
-	for _, release := range releases {
-		release.Imported = release.Proof == nil
-		submissions = append(submissions, newReleaseSubmission(release.Release))
-	}
+// submitBatch adds releases to the arbiter's list, unless it has them. It needs rule version 5.
+func (s submitter) submitBatch(ctx context.Context, releases []protocol.Release) error {
+	return s.submitMissing(ctx, &protocol.Submission{ReleaseBatch: &protocol.ReleaseBatch{Releases: releases}})
+}
+
+// submitMissing returns the first rejection of submissions of releases, other than already_released.
+func (s submitter) submitMissing(ctx context.Context, submissions ...*protocol.Submission) error {
 	outcomes, err := s.submitAll(ctx, submissions...)
 	for index, outcome := range outcomes {
-		if outcome.Err != nil && protocol.GetReason(outcome.Err) != ReasonAlreadyReleased {
-			return fmt.Errorf("record withdrawal %s: %w", releases[index].WithdrawalHash, outcome.Err)
+		if outcome.Err == nil || protocol.GetReason(outcome.Err) == ReasonAlreadyReleased {
+			continue
 		}
+		if release := submissions[index].Release; release != nil {
+			return fmt.Errorf("record withdrawal %s: %w", release.WithdrawalHash, outcome.Err)
+		}
+		return fmt.Errorf("record a batch of withdrawals: %w", outcome.Err)
 	}
 	return err
+}
+
+// resubmitReleases adds earlier payments to the arbiter's list, unless it has them. One without a proof is imported.
+func (s submitter) resubmitReleases(ctx context.Context, records []Release) error {
+	releases := make([]protocol.Release, len(records))
+	for index, record := range records {
+		releases[index] = record.Release
+		releases[index].Imported = record.Proof == nil
+	}
+	if s.ruleVersion >= protocol.RuleVersion5 {
+		for batch := range splitIntoBatches(releases) {
+			if err := s.submitBatch(ctx, batch); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for page := range slices.Chunk(releases, pageSize) {
+		var submissions []*protocol.Submission
+		for _, release := range page {
+			submissions = append(submissions, newReleaseSubmission(release))
+		}
+		if err := s.submitMissing(ctx, submissions...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newReleaseSubmission has a random nonce. Without it a second claim would count as a retry, and also succeed.

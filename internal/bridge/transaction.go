@@ -3,7 +3,6 @@ package bridge
 import (
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,7 +10,7 @@ import (
 	"arbiter/protocol"
 )
 
-// A table is the first byte of a key. Values are JSON.
+// A table is the first byte of a key. encodeValue defines the values.
 type table byte
 
 const (
@@ -29,7 +28,7 @@ const (
 	// tableReleases.
 	tableReleases     table = 'w' // withdrawal hash: Release, without its proof
 	tableUnpaid       table = 'o' // epoch and withdrawal hash: Release
-	tableReplicated   table = 'n' // number in the arbiter's list: replicatedRelease
+	tableReplicated   table = 'n' // number of its last release: releaseChunk
 	tableUnreplicated table = 'u' // number and withdrawal hash: Release
 	tableUncredited   table = 'c' // withdrawal hash: the same hash
 	tableVerified     table = 'v' // withdrawal hash: protocol.Release that this bridge submits without its proof
@@ -45,11 +44,29 @@ func (t table) makeNumberKey(number protocol.Uint64) []byte {
 	return binary.BigEndian.AppendUint64(t.makeKey(), uint64(number))
 }
 
-// transaction reads its own writes and keeps its first error, which prevents the commit.
+// releasePosition is the rest of a key of tableHeld or tableUnpaid.
+type releasePosition struct {
+	Epoch protocol.Uint64 `json:"epoch"`
+	Hash  protocol.Hash   `json:"hash"`
+}
+
+func getPosition(release Release) releasePosition {
+	return releasePosition{Epoch: release.Epoch, Hash: release.WithdrawalHash}
+}
+
+func (t table) makePositionKey(position releasePosition) []byte {
+	return append(t.makeNumberKey(position.Epoch), position.Hash[:]...)
+}
+
+// transaction reads its own writes, except for credits, and keeps its first error, which prevents the commit.
 type transaction struct {
 	batch  *pebble.Batch
 	header header
 	err    error
+	// payableEpoch is the last epoch whose releases this transaction may credit, or 0.
+	payableEpoch protocol.Uint64
+	// credits holds the amounts that writeCredits adds to the balances.
+	credits map[protocol.Address]protocol.Amount
 }
 
 func (t *transaction) recordError(err error) { t.err = cmp.Or(t.err, err) }
@@ -64,7 +81,7 @@ func (t *transaction) getValue(key []byte, target any) bool {
 func (t *transaction) deleteValue(key []byte) { t.recordError(t.batch.Delete(key, nil)) }
 
 func (t *transaction) setValue(key []byte, value any) {
-	encoded, err := json.Marshal(value)
+	encoded, err := encodeValue(value)
 	t.recordError(err)
 	t.recordError(t.batch.Set(key, encoded, nil))
 }
@@ -79,8 +96,17 @@ func (t *transaction) addAmounts(first, second protocol.Amount) protocol.Amount 
 
 // creditBalance stands in for a transfer on L1. It commits together with the record that prevents its repetition.
 func (t *transaction) creditBalance(recipient protocol.Address, amount protocol.Amount) {
-	key := tableBalances.makeKey(recipient[:]...)
-	var balance protocol.Amount
-	t.getValue(key, &balance)
-	t.setValue(key, t.addAmounts(balance, amount))
+	if t.credits == nil {
+		t.credits = map[protocol.Address]protocol.Amount{}
+	}
+	t.credits[recipient] = t.addAmounts(t.credits[recipient], amount)
+}
+
+func (t *transaction) writeCredits() {
+	for recipient, amount := range t.credits {
+		key := tableBalances.makeKey(recipient[:]...)
+		var balance protocol.Amount
+		t.getValue(key, &balance)
+		t.setValue(key, t.addAmounts(balance, amount))
+	}
 }

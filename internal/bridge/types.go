@@ -77,6 +77,10 @@ type Status struct {
 	NotReadyCause string `json:"notReadyCause,omitzero"`
 	// LacksLaterRoot is set if the only cause is a resolved root after Epoch, so that claims up to Epoch succeed.
 	LacksLaterRoot bool `json:"lacksLaterRoot,omitzero"`
+	// PaysAutomatically is set if the bridge releases withdrawals without a claim. It has then released all of those up
+	// to PaidEpoch.
+	PaysAutomatically bool            `json:"paysAutomatically,omitzero"`
+	PaidEpoch         protocol.Uint64 `json:"paidEpoch,omitzero"`
 	Totals
 }
 

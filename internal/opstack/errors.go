@@ -38,7 +38,7 @@ var (
 	prunedPattern      = regexp.MustCompile(`pruned|missing trie node|historical state|proof window|no longer retained`)
 	rateLimitedPattern = regexp.MustCompile(`(?i)rate.?limit|too many requests`)
 	// resultLimitPattern matches an error that has limitExceededCode, but recurs until the request is smaller.
-	resultLimitPattern = regexp.MustCompile(`returned more than|response size|block range`)
+	resultLimitPattern = regexp.MustCompile(`(returned|covers) more than|response size|block range`)
 )
 
 func isPruned(err error) bool {

@@ -31,7 +31,9 @@ type claimant struct {
 	hasProof bool
 	// mayBeReleased is set once an attempt has ended without a definite answer.
 	mayBeReleased bool
-	report        func(Progress)
+	// acceptsAnyRelease makes a payment without this claim a success.
+	acceptsAnyRelease bool
+	report            func(Progress)
 }
 
 // Claim proves a withdrawal to the most advanced bridge. If that bridge fails, it tries the others.
@@ -49,7 +51,8 @@ func (c *Client) Claim(ctx context.Context, hash protocol.Hash) (release bridge.
 	return release, attempts.explainFailure(err)
 }
 
-// WaitAndClaim repeats Claim until it succeeds or no wait can help. It passes each new state to report.
+// WaitAndClaim repeats Claim until the withdrawal is paid, also without this claim, or no wait can help. It passes
+// each new state to report.
 func (c *Client) WaitAndClaim(
 	ctx context.Context, hash protocol.Hash, report func(Progress),
 ) (release bridge.Release, err error) {
@@ -63,6 +66,7 @@ func (c *Client) WaitAndClaim(
 	if err != nil {
 		return release, err
 	}
+	attempts.acceptsAnyRelease = true
 	err = service.WaitUntil(ctx, pollInterval, func() (err error) {
 		release, err = attempts.submitClaim(ctx)
 		switch protocol.GetReason(err) {
@@ -105,7 +109,7 @@ func isFailure(err error) bool {
 
 func (a *claimant) submitClaim(ctx context.Context) (bridge.Release, error) {
 	progress, view := a.client.readProgress(ctx, a.claim.Withdrawal.Hash(), a.claim.Epoch)
-	if progress.State == StateReleased && a.mayBeReleased {
+	if progress.State == StateReleased && a.isSuccess(view.release) {
 		return *view.release, nil
 	}
 	if view != nil && view.isLeftToPortal {
@@ -144,13 +148,22 @@ func (a *claimant) submitClaim(ctx context.Context) (bridge.Release, error) {
 	ctx, cancel := withTimeShare(ctx, len(a.client.bridges))
 	defer cancel()
 	release, err := view.connection.ClaimWithdrawal(ctx, a.claim)
-	if a.mayBeReleased && protocol.GetReason(err) == bridge.ReasonAlreadyReleased {
-		if previous, _ := view.connection.GetRelease(ctx, a.claim.Withdrawal.Hash()); previous != nil {
+	if protocol.GetReason(err) == bridge.ReasonAlreadyReleased {
+		previous, readError := view.connection.GetRelease(ctx, a.claim.Withdrawal.Hash())
+		if previous != nil && a.isSuccess(previous) {
 			return *previous, nil
+		} else if previous == nil && a.acceptsAnyRelease {
+			// This bridge holds the release of another one, or has just failed.
+			return release, cmp.Or(readError, errors.New("the bridge has not paid the listed release yet"))
 		}
 	}
 	a.mayBeReleased = a.mayBeReleased || isFailure(err)
 	return release, err
+}
+
+// isSuccess reports whether an existing release ends the claim without an error. An imported one has paid nothing here.
+func (a *claimant) isSuccess(release *bridge.Release) bool {
+	return a.mayBeReleased || (a.acceptsAnyRelease && !release.Imported)
 }
 
 // newRefusal returns the error with which a bridge refuses a withdrawal that is not claimable.

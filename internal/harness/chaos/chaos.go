@@ -68,7 +68,9 @@ func (c *cluster) newHeader() history.Header {
 	if c.options.HasCombinedAttack {
 		header.Load = combinedLoad
 	}
+	header.Hold = bridgeHold
 	header.Load.ReleasedWithdrawals = 1
+	header.Load.BatchedReleases = 1
 	if c.options.hasWorkers() {
 		header.Load.Receipts, header.Load.CorrectWorkerTasks = 1, 1
 		if kinds := c.options.FaultKinds; len(kinds) == 0 || slices.Contains(kinds, lieKind) {

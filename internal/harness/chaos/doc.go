@@ -7,8 +7,8 @@
 // s and an epoch is sealed every 50 ms.
 //
 // Clients deposit, withdraw, retry and read on all replicas. Attackers post wrong claims at the seal, in branches, and
-// on both sides of the deadline. A rollup user makes withdrawals, claims each on both bridges at once, and claims it
-// again later.
+// on both sides of the deadline. A rollup user makes withdrawals, and leaves half of them to the bridges' automatic
+// payment. It claims each of the others on both bridges at once, and again later.
 //
 // # Faults
 //

@@ -34,7 +34,8 @@ func (w *withdrawals) getLists() (acknowledged []history.Withdrawal, released []
 	return slices.Clip(w.acknowledged), slices.Clip(w.released)
 }
 
-// startWithdrawals sends one withdrawal after another, each to a new target, and starts the claim of each.
+// startWithdrawals sends one withdrawal after another, each to a new target. It starts the claim of every second one,
+// which races the automatic payment. Nobody claims the others.
 func (w *workload) startWithdrawals(ctx context.Context) error {
 	user, err := w.GetAdminKey(deployment.UserKey).Load()
 	if err != nil {
@@ -60,7 +61,9 @@ func (w *workload) startWithdrawals(ctx context.Context) error {
 		w.withdrawals.mutex.Lock()
 		w.withdrawals.acknowledged = append(w.withdrawals.acknowledged, record)
 		w.withdrawals.mutex.Unlock()
-		w.runClient(ctx, func(ctx context.Context) error { return w.claimUntilReleased(ctx, record.Transaction) })
+		if nonce%2 == 1 {
+			w.runClient(ctx, func(ctx context.Context) error { return w.claimUntilReleased(ctx, record.Transaction) })
+		}
 		service.Sleep(ctx, withdrawalInterval)
 	}
 	w.withdrawals.hasEnded.Store(true)
@@ -101,10 +104,12 @@ func (w *workload) claimUntilReleased(ctx context.Context, transactionHash proto
 		return err
 	}
 	var isReleased atomic.Bool
-	for !isReleased.Load() {
-		if !service.Sleep(ctx, 3*retryInterval) {
+	// The first attempt is near the end of the hold, when the automatic payment begins too.
+	for delay := bridgeHold; !isReleased.Load(); {
+		if !service.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
+		delay = 3 * retryInterval
 		var calls sync.WaitGroup
 		for _, target := range w.bridges {
 			calls.Go(func() {

@@ -73,6 +73,7 @@ func Check(history *History) (Report, error) {
 		c.checkLedgerLists()
 		c.checkEvents()
 		c.checkReleases()
+		c.checkBatches()
 		c.checkRuleVersion()
 		c.checkDelays()
 	}

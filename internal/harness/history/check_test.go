@@ -172,6 +172,21 @@ func TestCheckReportsEachViolation(t *testing.T) {
 				Release: &protocol.Release{WithdrawalHash: hashName("false"), Epoch: 1},
 			})
 		}},
+		"batch precedes the end of the hold": {PromiseHold, func(f *fixture) {
+			f.Header.Hold = time.Hour
+			submission := &protocol.Submission{ReleaseBatch: &protocol.ReleaseBatch{
+				Releases: []protocol.Release{{Epoch: 1}},
+			}}
+			_, err := f.model.domain.Sign(submission, f.honest)
+			require.NoError(f.t, err)
+			f.addRecord(Record{Call: &Call{
+				Method: methodSubmit, Params: []byte(formatJSON([]any{submission})), Start: f.now, End: f.now,
+				Reason: protocol.ReasonOverloaded,
+			}})
+		}},
+		"no withdrawal is paid automatically": {PromiseCompleteHistory, func(f *fixture) {
+			f.Header.Load.BatchedReleases = 1
+		}},
 		"bridge pauses itself": {PromiseNoFalsePause, func(f *fixture) {
 			f.insertSubmission(protocol.Submission{
 				BridgeControl: &protocol.BridgeControl{Action: protocol.BridgePause},

@@ -35,6 +35,8 @@ type Header struct {
 	HonestAccounts []protocol.Address `json:"honestAccounts"`
 	// ProofTime is P: the time to compute one proof and commit it while nothing fails.
 	ProofTime time.Duration `json:"proofTime"`
+	// Hold is that of every bridge.
+	Hold time.Duration `json:"hold,omitzero"`
 	// FirstGovernors is what the replicas' configuration names, if the genesis has no governors.
 	FirstGovernors *protocol.FirstGovernors `json:"firstGovernors,omitempty"`
 	// Load is what the run set out to do. A history that falls short of it is incomplete.
@@ -44,9 +46,11 @@ type Header struct {
 // Load measures the size of a workload.
 type Load struct {
 	ReleasedWithdrawals int `json:"releasedWithdrawals"`
-	MaxPendingEpochs    int `json:"maxPendingEpochs"`
-	MaxPendingClaims    int `json:"maxPendingClaims"`
-	JunkSentPerMinute   int `json:"junkSentPerMinute"`
+	// BatchedReleases counts the withdrawals that a bridge has released without a claim.
+	BatchedReleases   int `json:"batchedReleases"`
+	MaxPendingEpochs  int `json:"maxPendingEpochs"`
+	MaxPendingClaims  int `json:"maxPendingClaims"`
+	JunkSentPerMinute int `json:"junkSentPerMinute"`
 	// These count the records of type Receipt, and the tasks in those of type WorkerTasks.
 	Receipts           int `json:"receipts,omitzero"`
 	CorrectWorkerTasks int `json:"correctWorkerTasks,omitzero"`

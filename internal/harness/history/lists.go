@@ -139,6 +139,7 @@ func (c *checker) checkLoad() {
 	achieved := c.report.Load
 	required := c.header.Load
 	if achieved.ReleasedWithdrawals < required.ReleasedWithdrawals ||
+		achieved.BatchedReleases < required.BatchedReleases ||
 		achieved.MaxPendingEpochs < required.MaxPendingEpochs ||
 		achieved.MaxPendingClaims < required.MaxPendingClaims ||
 		achieved.JunkSentPerMinute < required.JunkSentPerMinute ||

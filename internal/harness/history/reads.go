@@ -40,19 +40,17 @@ type indexFunc func(*checker, *Call) error
 
 // readIndexers holds the queries that the checker interprets. The others are only recorded.
 var readIndexers = map[string]indexFunc{
-	methodGetRoot:           decodeAndIndex((*checker).indexRoot),
-	"arbiter_getStatus":     decodeAndIndex((*checker).indexStatus),
-	"arbiter_getLedger":     decodeAndIndex((*checker).indexLedger),
-	"arbiter_getSummary":    decodeAndIndex((*checker).indexSummary),
-	"arbiter_getAccount":    decodeAndIndex((*checker).indexAccount),
-	"arbiter_getClaim":      decodeAndIndex((*checker).indexClaim),
-	"arbiter_getSubmission": decodeAndIndex((*checker).indexSubmission),
-	"arbiter_getRoots":      decodeAndIndex((*checker).indexRoots),
-	"arbiter_getConfig":     decodeAndIndex((*checker).indexConfig),
-	"arbiter_getReleases": func(c *checker, call *Call) error {
-		return c.releases.indexPage(c, call, func(item protocol.ReleaseRecord) protocol.Uint64 { return item.Number },
-			func() int { return len(c.model.releases) })
-	},
+	methodGetRoot:               decodeAndIndex((*checker).indexRoot),
+	"arbiter_getStatus":         decodeAndIndex((*checker).indexStatus),
+	"arbiter_getLedger":         decodeAndIndex((*checker).indexLedger),
+	"arbiter_getSummary":        decodeAndIndex((*checker).indexSummary),
+	"arbiter_getAccount":        decodeAndIndex((*checker).indexAccount),
+	"arbiter_getClaim":          decodeAndIndex((*checker).indexClaim),
+	"arbiter_getSubmission":     decodeAndIndex((*checker).indexSubmission),
+	"arbiter_getRoots":          decodeAndIndex((*checker).indexRoots),
+	"arbiter_getConfig":         decodeAndIndex((*checker).indexConfig),
+	"arbiter_getReleases":       (*checker).indexReleases,
+	"arbiter_getPackedReleases": (*checker).indexPackedReleases,
 	"arbiter_getEvents": func(c *checker, call *Call) error {
 		return c.events.indexPage(c, call, func(item protocol.Event) protocol.Uint64 { return item.Number }, nil)
 	},

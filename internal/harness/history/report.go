@@ -31,6 +31,7 @@ const (
 	PromiseHonestProposal   Promise = "honest_proposal"
 	PromiseRollupDurability Promise = "rollup_durability"
 	PromiseReleasedOnce     Promise = "released_once"
+	PromiseHold             Promise = "hold"
 	PromiseRuleVersion      Promise = "rule_version"
 	PromiseNoFalsePause     Promise = "no_false_pause"
 	PromiseStateHash        Promise = "state_hash"

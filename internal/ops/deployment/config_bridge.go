@@ -5,7 +5,6 @@ import (
 
 	"arbiter/internal/agent/monitor"
 	"arbiter/internal/bridge"
-	"arbiter/protocol"
 )
 
 func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *bridge.Config {
@@ -18,8 +17,7 @@ func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *brid
 	c.Signers = d.GetNetwork().Signers
 	c.PeerURLs = slices.DeleteFunc(mapInstances(d, Bridge, (*Instance).GetRPCURL),
 		func(url string) bool { return url == instance.GetRPCURL() })
-	// Only a deployment with an earlier genesis can have releases without a proof.
-	if d.Domain.RuleVersion < protocol.RuleVersion3 && len(d.GetInstances(Rollup)) > 0 {
+	if len(d.GetInstances(Rollup)) > 0 {
 		c.RollupURLs = d.getRollupURLs(instance)
 	}
 	return c

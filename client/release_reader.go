@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"sync"
+
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// readAheadPageCount lets a ReleaseReader fetch and verify pages while its caller saves an earlier one.
+const readAheadPageCount = 4
+
+// ReleaseLister is the part of Client that lists releases.
+type ReleaseLister interface {
+	GetReleases(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.ReleaseRecord], error)
+	GetPackedReleases(
+		ctx context.Context, cursor protocol.Uint64, limit int,
+	) (protocol.Page[protocol.ReleaseRecord], error)
+}
+
+// CheckedRelease is a listed release, and the result of VerifyRelease for it.
+type CheckedRelease struct {
+	protocol.ReleaseRecord
+	// IsProven is false if VerifyRelease has failed, or if the payer had not accepted the root.
+	IsProven bool
+}
+
+// ReleaseReader reads and verifies the list of releases. It applies no hold, pause or denial: see StreamPayments.
+type ReleaseReader struct {
+	Lister ReleaseLister
+	// GetAcceptedRoot returns the root that the payer has accepted for an epoch, or nil if it has none yet.
+	// It is called from another goroutine.
+	GetAcceptedRoot func(ctx context.Context, epoch protocol.Uint64) (*protocol.Root, error)
+}
+
+// ReadPages yields the releases from number first to summary.ReleaseCount, in pages that are not empty. It ends after
+// it yields an error.
+func (r ReleaseReader) ReadPages(
+	ctx context.Context, first protocol.Uint64, summary protocol.Summary,
+) iter.Seq2[[]CheckedRelease, error] {
+	return func(yield func([]CheckedRelease, error) bool) {
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		pages := make(chan []CheckedRelease, readAheadPageCount)
+		var readError error
+		reader.Go(func() {
+			defer close(pages)
+			readError = r.sendPages(ctx, first, summary, pages)
+		})
+		for page := range pages {
+			if !yield(page, nil) {
+				return
+			}
+		}
+		if readError != nil {
+			yield(nil, readError)
+		}
+	}
+}
+
+func (r ReleaseReader) sendPages(
+	ctx context.Context, first protocol.Uint64, summary protocol.Summary, pages chan<- []CheckedRelease,
+) error {
+	getPage := r.Lister.GetReleases
+	if summary.RuleVersion >= protocol.RuleVersion5 {
+		getPage = r.Lister.GetPackedReleases
+	}
+	for first <= summary.ReleaseCount {
+		limit := int(min(summary.ReleaseCount-first+1, protocol.MaxBatchReleaseCount))
+		page, err := getPage(ctx, first, limit)
+		if err != nil {
+			return fmt.Errorf("read release %d: %w", first, err)
+		}
+		if len(page.Items) == 0 || len(page.Items) > limit {
+			return fmt.Errorf("%w: the page at release %d has %d items, expected 1 to %d",
+				ErrInvalidResponse, first, len(page.Items), limit)
+		}
+		checked, err := r.checkReleases(ctx, first, page.Items)
+		if err != nil {
+			return err
+		}
+		select {
+		case pages <- checked:
+			first += protocol.Uint64(len(checked))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (r ReleaseReader) checkReleases(
+	ctx context.Context, first protocol.Uint64, releases []protocol.ReleaseRecord,
+) (checked []CheckedRelease, err error) {
+	var verifier opstack.ReleaseVerifier
+	var root *protocol.Root
+	missingEpoch := protocol.Uint64(math.MaxUint64) // A payer accepts roots in order.
+	checked = make([]CheckedRelease, len(releases))
+	for index, release := range releases {
+		if expected := first + protocol.Uint64(index); release.Number != expected {
+			return nil, fmt.Errorf("%w: a release has number %d, expected %d",
+				ErrInvalidResponse, release.Number, expected)
+		}
+		checked[index].ReleaseRecord = release
+		if release.Proof == nil || release.Epoch == 0 || release.Epoch >= missingEpoch {
+			continue
+		}
+		if root == nil || root.Epoch != release.Epoch {
+			if root, err = r.GetAcceptedRoot(ctx, release.Epoch); err != nil {
+				return nil, err
+			}
+		}
+		if root == nil {
+			missingEpoch = release.Epoch
+		} else {
+			checked[index].IsProven = verifyRelease(&verifier, *root, &releases[index].Release) == nil
+		}
+	}
+	return checked, nil
+}
