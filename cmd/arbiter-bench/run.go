@@ -28,7 +28,7 @@ var localFlagNames = []string{
 	"validity", "hosts", "host-cores", "epoch-interval", "lose-host", "lost-host", "host-loss-delay",
 	"blocks-per-epoch", "live-blocks", "chain-cache", "executors", "provers", "rollup-nodes", "late-prover",
 	"workers", "worker-slots", "sleeping-workers", "lying-workers", "late-workers", "slow-workers", "churn-percent",
-	"kill-scheduler", "kill-prover",
+	"kill-scheduler", "kill-prover", "withdrawals",
 }
 
 func newRunCommand() *cli.Command {
@@ -151,6 +151,7 @@ func newDeploymentFlags(s *bench.Scenario) []cli.Flag {
 			Name: "chain-cache", Destination: &s.ChainCache, TakesFile: true,
 			Usage: "keep the blocks before --live-blocks in `DIR`, and reuse them",
 		},
+		newCountFlag("withdrawals", &s.Withdrawals, 0, "withdrawals in the first epoch, which the bridges must pay"),
 		newSwitchFlag("no-proposer", &s.NoProposer, "make the prover the only honest party"),
 	}
 }

@@ -33,6 +33,9 @@
 // --unbonded-proof uses a new key on a new connection, and must beat the prover. Half of the --reads-per-second ask for
 // the latest root, and half for recent epochs. --subscribers adds one stream per replica that is never read.
 //
+// --withdrawals starts that many in the first epoch, to targets that follow Zipf's law, and nobody claims them. The
+// epoch and the hold grow with their number. Later epochs take 2 s. --lose-host then acts when half have been paid.
+//
 // # The report
 //
 // This list omits the fields whose names are their definition.
@@ -52,6 +55,10 @@
 //     proposal.
 //   - maxResolutionToBridgeMs: the last deadline or proof of a round until the bridge has its last root. An upper
 //     bound.
+//   - withdrawalsPaid, holdToLastPaymentMs: the payments of the slowest running bridge, and the time from the end of
+//     the first bridge's hold to its last. paymentReplicaCpuSeconds and paymentBridgeCpuSeconds cover that time.
+//   - maxRootDelayDuringPaymentMs: over the rootsDuringPayment: the deadline until every running bridge has the root.
+//     An upper bound.
 //   - maxNewClientMs: a new anonymous client connects and verifies the latest root.
 //   - bridgeRestartMs: with --restart-agents: process start until the bridge is ready.
 //   - maxHonestReadMs, maxHonestConnectMs, unbondedProofAckMs: worst read, worst handshake, and the unbonded proof with

@@ -42,7 +42,11 @@ func (r *runner) startHosts(ctx context.Context) error {
 	if err := r.confirmUnsealed(ctx); err != nil {
 		return err
 	}
-	if r.LoseHost && r.HostLossDelay == 0 {
+	if r.Withdrawals > 0 {
+		if err := r.startWithdrawals(ctx); err != nil {
+			return fmt.Errorf("--withdrawals: %w", err)
+		}
+	} else if r.LoseHost && r.HostLossDelay == 0 {
 		if err := r.freezeHostBeforeSeal(ctx); err != nil {
 			return fmt.Errorf("--lose-host: %w", err)
 		}

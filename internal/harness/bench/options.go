@@ -102,6 +102,7 @@ func (s *Scenario) Validate() error {
 		config.CheckRange("--rounds", s.Rounds, 1, maxCount),
 		config.CheckRange("--identities", s.Identities, 0, maxCount),
 		config.CheckRange("--roots-per-identity", s.RootsPerIdentity, 1, maxCount),
+		config.CheckRange("--withdrawals", s.Withdrawals, 0, maxWithdrawalCount),
 		config.CheckRange("--decoys", s.Decoys, 0, maxCount),
 		config.CheckRange("--descendants", s.Descendants, 0, maxCount),
 		config.CheckRange("--junk-per-minute", s.JunkPerMinute, 0, math.MaxInt32),
@@ -180,13 +181,16 @@ func (s *Scenario) hasLateProver() bool { return s.LateProver || s.Entry == Entr
 func (s *Scenario) countBranchEpochs() int { return s.Depth - s.UndisputedEpochs - s.AttackedEpochs }
 
 // isSelfSealing reports whether the deployment seals the epochs, and not the benchmark.
-func (s *Scenario) isSelfSealing() bool { return s.isRemote() || s.Hosts > 1 }
+func (s *Scenario) isSelfSealing() bool { return s.isRemote() || s.SealsOwnEpochs() }
 
 func (s *Scenario) validateHosts() error {
 	isUnsupported := s.Rounds > 1 || s.NoProposer || s.RestartAgents || s.Entry == EntryEarly
 	switch {
-	case s.Hosts > 1 && (isUnsupported || len(s.Loads) > 0):
-		return errors.New("--hosts conflicts with --rounds, --no-proposer, --restart-agents, --mix and --entry early")
+	case s.SealsOwnEpochs() && (isUnsupported || len(s.Loads) > 0):
+		return errors.New(
+			"--hosts and --withdrawals conflict with --rounds, --no-proposer, --restart-agents, --mix and --entry early")
+	case s.Withdrawals > 0 && (s.Depth > 1 || s.AttackedEpochs > 1 || s.LiveBlocks > 0 || s.OpGeth != nil):
+		return errors.New("--withdrawals conflicts with --depth, --attacked-epochs, --live-blocks and --chain op-geth")
 	case s.Hosts <= 1 && (s.LoseHost || s.HostCores > 0 || s.LiveBlocks > 0):
 		return errors.New("--lose-host, --host-cores and --live-blocks require at least 3 --hosts")
 	case !s.LoseHost && (s.LostHost > 0 || s.HostLossDelay > 0):

@@ -36,6 +36,14 @@ type Report struct {
 	SchedulerCores           float64 `json:"schedulerCores,omitzero"`
 	SchedulerPeakRSSBytes    uint64  `json:"schedulerPeakRssBytes,omitzero"`
 
+	WithdrawalsPaid             int     `json:"withdrawalsPaid"`
+	HoldToLastPaymentMs         float64 `json:"holdToLastPaymentMs"`
+	WithdrawalsStartedPerSecond int     `json:"withdrawalsStartedPerSecond,omitzero"`
+	RootsDuringPayment          int     `json:"rootsDuringPayment,omitzero"`
+	MaxRootDelayDuringPaymentMs float64 `json:"maxRootDelayDuringPaymentMs,omitzero"`
+	PaymentReplicaCPUSeconds    float64 `json:"paymentReplicaCpuSeconds,omitzero"`
+	PaymentBridgeCPUSeconds     float64 `json:"paymentBridgeCpuSeconds,omitzero"`
+
 	// IsRemote means that the agents' counters and the resource usage outside TimeTable were not measured.
 	IsRemote      bool    `json:"remote,omitzero"`
 	WindowMs      float64 `json:"windowMs"`

@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/harness/bench/measure"
 	"arbiter/internal/harness/bench/timetable"
+	"arbiter/internal/harness/withdrawalload"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/platform/service"
@@ -47,10 +48,11 @@ type runner struct {
 	// attackers maps each dishonest identity to the first epoch of its round.
 	attackers map[protocol.Address]protocol.Uint64
 	// deadlines maps the first epoch of each round to the deadline of its correct claim.
-	deadlines  map[protocol.Uint64]protocol.Uint64
-	junk       *junk.Generator
-	mix        *loadProcess
-	deliveries *deliveries
+	deadlines   map[protocol.Uint64]protocol.Uint64
+	junk        *junk.Generator
+	mix         *loadProcess
+	deliveries  *deliveries
+	withdrawals []withdrawalload.Withdrawal
 	// frozen holds the processes of a lost host.
 	frozen []*devnet.Process
 	// jobCounts has one element for each run of a prover process.
@@ -71,6 +73,7 @@ func Run(ctx context.Context, scenario Scenario) (*Report, error) {
 	scenario.AttackedEpochs = max(1, scenario.AttackedEpochs)
 	scenario.Depth = max(scenario.Depth, scenario.AttackedEpochs)
 	scenario.EpochCount = scenario.Depth * scenario.Rounds
+	scenario.deriveWithdrawalEpoch()
 	r := &runner{
 		Scenario: scenario, seed: adversary.NewSeed(scenario.Seed), recorder: newRecorder(),
 		attackers: map[protocol.Address]protocol.Uint64{}, deadlines: map[protocol.Uint64]protocol.Uint64{},
@@ -124,7 +127,7 @@ func (r *runner) startCluster(ctx context.Context) error {
 	r.custodian = r.connectClient(0, r.cluster.Custodian)
 	r.sequencer = r.connectClient(0, r.cluster.Sequencer)
 	r.firstEpoch = 1
-	if r.Hosts > 1 {
+	if r.SealsOwnEpochs() {
 		return r.startHosts(ctx)
 	}
 	if len(r.Loads) > 0 {
@@ -183,6 +186,9 @@ func (r *runner) measureRounds(ctx context.Context) error {
 	}
 	background.Go(r.measureResources)
 	err := r.runRounds(ctx)
+	if err == nil && r.Withdrawals > 0 && r.report.ResolvedEpochs > 0 {
+		r.measurePayments(ctx)
+	}
 	r.stopJunk()
 	err = errors.Join(err, r.stopMix())
 	if err != nil {

@@ -78,7 +78,13 @@ type Options struct {
 	EpochCount, LiveBlocks int
 	EpochInterval          time.Duration
 	ChainCache             string
+	// Withdrawals is the number that the caller will start in the first epoch. ExtraHold extends the bridges' hold.
+	Withdrawals int
+	ExtraHold   time.Duration
 }
+
+// SealsOwnEpochs reports whether the rollup nodes produce their epochs by the clock, and seal them.
+func (o *Options) SealsOwnEpochs() bool { return o.Hosts > 1 || o.Withdrawals > 0 }
 
 // Cluster is a devnet whose replicas are running.
 type Cluster struct {
@@ -134,7 +140,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 				return err
 			}
 		}
-		if options.Hosts > 1 {
+		if options.SealsOwnEpochs() {
 			if err := c.prepareSequencing(ctx, &options, earlierBlocks); err != nil {
 				return err
 			}

@@ -34,7 +34,8 @@ func (o *Options) GetBlocksPerEpoch() int {
 func (o *Options) listInitFlags() map[string]any {
 	defaults := devnet.DefaultOptions()
 	flags := map[string]any{
-		"hosts": strings.Join(o.ListHosts(), ","), "replicas": o.Replicas, "hold": defaults.Bridge.Hold,
+		"hosts": strings.Join(o.ListHosts(), ","), "replicas": o.Replicas,
+		"hold":           defaults.Bridge.Hold + config.Duration(o.ExtraHold),
 		"executor-slots": o.ExecutorSlots, "proof-cost": o.ProofCost, "validity": o.ProvesValidity,
 		"window": o.Window, "vanguards": o.Vanguards, "epoch-interval": o.EpochInterval,
 		"blocks-per-epoch": o.GetBlocksPerEpoch(), "blocks-per-segment": o.GetBlocksPerEpoch() / o.Segments,

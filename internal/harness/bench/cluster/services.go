@@ -53,6 +53,19 @@ func (c *Cluster) prepareSequencing(ctx context.Context, options *Options, earli
 	return c.loadEarlierBlocks(ctx, options, earlierBlocks)
 }
 
+// ContinueChain restarts the rollup nodes, which then produce epochs of epochInterval without a limit.
+func (c *Cluster) ContinueChain(ctx context.Context, epochInterval time.Duration) (err error) {
+	for _, process := range c.GetProcesses(deployment.Rollup) {
+		err = errors.Join(err, process.Stop(), editConfig(process, func(keys map[string]any) {
+			keys["epoch_interval"], keys["epoch_limit"] = epochInterval.String(), 0
+		}))
+	}
+	if err != nil {
+		return err
+	}
+	return c.StartServices(ctx, deployment.Rollup)
+}
+
 // ExtendChain waits until the rollup has produced lastEpoch, appends the correct claims up to it, and returns their
 // seals.
 func (c *Cluster) ExtendChain(ctx context.Context, chain *agent.Chain, lastEpoch protocol.Uint64) (Seals, error) {
