@@ -22,6 +22,14 @@ type ReleaseLister interface {
 	) (protocol.Page[protocol.ReleaseRecord], error)
 }
 
+// SelectReleasePages returns the cheapest method of lister that a cluster with ruleVersion serves.
+func SelectReleasePages(lister ReleaseLister, ruleVersion protocol.Uint64) PageFunc[protocol.ReleaseRecord] {
+	if ruleVersion >= protocol.RuleVersion5 {
+		return lister.GetPackedReleases
+	}
+	return lister.GetReleases
+}
+
 // CheckedRelease is a listed release, and the result of VerifyRelease for it.
 type CheckedRelease struct {
 	protocol.ReleaseRecord
@@ -67,10 +75,7 @@ func (r ReleaseReader) ReadPages(
 func (r ReleaseReader) sendPages(
 	ctx context.Context, first protocol.Uint64, summary protocol.Summary, pages chan<- []CheckedRelease,
 ) error {
-	getPage := r.Lister.GetReleases
-	if summary.RuleVersion >= protocol.RuleVersion5 {
-		getPage = r.Lister.GetPackedReleases
-	}
+	getPage := SelectReleasePages(r.Lister, summary.RuleVersion)
 	for first <= summary.ReleaseCount {
 		limit := int(min(summary.ReleaseCount-first+1, protocol.MaxBatchReleaseCount))
 		page, err := getPage(ctx, first, limit)

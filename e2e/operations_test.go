@@ -342,9 +342,12 @@ func (o *operator) claimWithdrawal(hash protocol.Hash) {
 func (o *operator) requireEachReleasedOnce() {
 	releases, err := client.CollectItems(o.ctx, o.Client.GetReleases, 0)
 	require.NoError(o.t, err)
-	require.Len(o.t, releases, len(o.withdrawals))
-	for index, hash := range o.withdrawals {
-		assert.Equal(o.t, hash, releases[index].WithdrawalHash)
+	var releasedHashes []protocol.Hash
+	for _, release := range releases {
+		releasedHashes = append(releasedHashes, release.WithdrawalHash)
+	}
+	require.ElementsMatch(o.t, o.withdrawals, releasedHashes)
+	for _, hash := range o.withdrawals {
 		_, err := o.connectUser().Claim(o.ctx, hash)
 		assert.Equal(o.t, protocol.ReasonAlreadyReleased, protocol.GetReason(err), "%v", err)
 	}

@@ -59,11 +59,16 @@ func (u *upgrader) createDeployment(flags string) {
 // runOldCommand is runCommand with the earlier release.
 func (u *upgrader) runOldCommand(line string) {
 	u.t.Helper()
+	output, err := u.tryOldCommand(line)
+	require.NoError(u.t, err, "arbiter %s: %s", line, output)
+}
+
+func (u *upgrader) tryOldCommand(line string) (string, error) {
 	command := exec.CommandContext(u.ctx, u.oldBinary, strings.Fields(line)...)
 	command.Dir = u.directory
 	command.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("ARBITER_TIMEOUT=", hangTimeout)}, u.environment)
 	output, err := command.CombinedOutput()
-	require.NoError(u.t, err, "arbiter %s: %s", line, output)
+	return string(output), err
 }
 
 // upgradeWorkstation runs init --upgrade, whose files reach a process only with its new binary.

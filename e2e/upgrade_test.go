@@ -98,7 +98,11 @@ func (u *upgrader) upgradeUnderLoad(oldRuleVersion protocol.Uint64) config.Trust
 	u.requireOldReleaseRefused(nodes[2], oldConfig)
 
 	eliminatedCount := u.getSummary().Ledger.EliminatedCount
-	u.runOldCommand("withdrawal claim --network . --wait " + u.startWithdrawal().Hex())
+	// The earlier command reports an automatic payment as its manual says for any earlier one.
+	output, err := u.tryOldCommand("withdrawal claim --network . --wait " + u.startWithdrawal().Hex())
+	if err != nil {
+		require.Contains(t, output, "arbiter: already_released")
+	}
 	u.waitUntil(func() bool { return u.getSummary().Ledger.EliminatedCount > eliminatedCount })
 	stopAttack()
 	deposits := stopDeposits()

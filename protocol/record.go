@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"iter"
 	"strings"
 )
 
@@ -24,6 +25,8 @@ type BridgeRecord struct {
 	RevokedCertificates []Hash             `json:"revokedCertificates,omitempty"`
 	Releases            []ReleaseRecord    `json:"releases,omitempty"`
 	Bridge              BridgeState        `json:"bridge,omitzero"`
+	// ReleaseStream, if set, replaces Releases, which may be too many for memory. It ends after it yields an error.
+	ReleaseStream iter.Seq2[ReleaseRecord, error] `json:"-"`
 	// UnlistedReleases are spent, but the arbiter's list lacked them when the bridge last read it.
 	UnlistedReleases []Release `json:"unlistedReleases,omitempty"`
 	// EndedFreezeMs is the last Summary.FrozenUntilMs that the bridge has seen arbiter time reach.
@@ -36,6 +39,20 @@ type BridgeRecord struct {
 	Signer Address `json:"signer,omitzero"`
 	// IsPartial means that the record has never had every release, so it may lack some that its own bridge has paid.
 	IsPartial bool `json:"partial,omitzero"`
+}
+
+// IterateReleases yields the items of ReleaseStream, or else of Releases.
+func (r *BridgeRecord) IterateReleases() iter.Seq2[ReleaseRecord, error] {
+	if r.ReleaseStream != nil {
+		return r.ReleaseStream
+	}
+	return func(yield func(ReleaseRecord, error) bool) {
+		for _, release := range r.Releases {
+			if !yield(release, nil) {
+				return
+			}
+		}
+	}
 }
 
 // GetLastLedgerSequence returns the highest Sequence of a deposit or a payout, or 0 if there is none.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"arbiter/client"
 	"arbiter/protocol"
 )
 
@@ -31,7 +32,7 @@ type Source interface {
 	GetDeposits(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
 	GetPayouts(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	GetEliminations(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Elimination], error)
-	GetReleases(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.ReleaseRecord], error)
+	client.ReleaseLister
 	GetGovernance(context.Context, protocol.Uint64, int) (protocol.Page[protocol.GovernanceRecord], error)
 	GetEvidence(ctx context.Context, number protocol.Uint64) (*protocol.Evidence, error)
 	GetEpoch(ctx context.Context, epoch protocol.Uint64) (protocol.Epoch, error)

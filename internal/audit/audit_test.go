@@ -114,6 +114,12 @@ func (s interceptedSource) GetReleases(
 	return interceptPage(ctx, s, s.Client.GetReleases, cursor)
 }
 
+func (s interceptedSource) GetPackedReleases(
+	ctx context.Context, cursor protocol.Uint64, _ int,
+) (protocol.Page[protocol.ReleaseRecord], error) {
+	return interceptPage(ctx, s, s.Client.GetPackedReleases, cursor)
+}
+
 func (s interceptedSource) GetGovernance(
 	ctx context.Context, cursor protocol.Uint64, _ int,
 ) (protocol.Page[protocol.GovernanceRecord], error) {

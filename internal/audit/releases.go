@@ -15,7 +15,8 @@ func (a *auditor) checkReleases(ctx context.Context) error {
 	var count protocol.Uint64
 	var hash protocol.Hash
 	numbers := map[protocol.Hash]protocol.Uint64{}
-	for release, err := range client.IterateItems(ctx, a.source.GetReleases, 1) {
+	getPage := client.SelectReleasePages(a.source, a.Summary.RuleVersion)
+	for release, err := range client.IterateItems(ctx, getPage, 1) {
 		if err != nil {
 			return err
 		}

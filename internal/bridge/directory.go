@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"os"
 	"path/filepath"
@@ -134,14 +135,15 @@ func checkStoreExists(dataDir string) error {
 	return nil
 }
 
-// ReadRecord returns what a stopped bridge has taken from the arbiter. It changes nothing.
+// ReadRecord returns what a stopped bridge has taken from the arbiter, except for the listed releases: see
+// IterateReleases. It changes nothing.
 func ReadRecord(dataDir string, genesisHash protocol.Hash) (protocol.BridgeRecord, error) {
 	record := protocol.BridgeRecord{GenesisHash: genesisHash}
 	if err := checkStoreExists(dataDir); err != nil {
 		return record, err
 	}
 	err := withStore(dataDir, genesisHash, &pebble.Options{ReadOnly: true}, func(s *store) error {
-		var rootsError, depositsError, payoutsError, releasesError error
+		var rootsError, depositsError, payoutsError error
 		recorded := s.getHeader()
 		record.Bridge = recorded.Control
 		record.Signer = recorded.Signer
@@ -150,7 +152,6 @@ func ReadRecord(dataDir string, genesisHash protocol.Hash) (protocol.BridgeRecor
 		record.Roots, rootsError = readRange[protocol.Root](s, tableRoots, 1, recorded.Epoch)
 		record.Deposits, depositsError = readRange[protocol.DepositRecord](s, tableDeposits, 1, recorded.DepositCount)
 		record.Payouts, payoutsError = readRange[protocol.Payout](s, tablePayouts, 1, recorded.PayoutCount)
-		record.Releases, releasesError = listReplicated(s.db)
 		rules, rulesError := readValue[recordedRules](s, tableRules.makeKey())
 		if rules != nil {
 			record.RuleVersion = rules.RuleVersion
@@ -169,7 +170,24 @@ func ReadRecord(dataDir string, genesisHash protocol.Hash) (protocol.BridgeRecor
 				record.UnlistedReleases = append(record.UnlistedReleases, release.Release)
 			}
 		}
-		return cmp.Or(rootsError, linksError, depositsError, payoutsError, releasesError, unlistedError, rulesError)
+		return cmp.Or(rootsError, linksError, depositsError, payoutsError, unlistedError, rulesError)
 	})
 	return record, err
+}
+
+// IterateReleases yields the prefix of the arbiter's list that a stopped bridge has recorded. It changes nothing, and
+// ends after it yields an error.
+func IterateReleases(dataDir string, genesisHash protocol.Hash) iter.Seq2[Release, error] {
+	return func(yield func(Release, error) bool) {
+		isStopped := false
+		err := withStore(dataDir, genesisHash, &pebble.Options{ReadOnly: true}, func(s *store) error {
+			return visitReplicated(s.db, s.getHeader().getReplicatedCount(), func(release Release) bool {
+				isStopped = !yield(release, nil)
+				return !isStopped
+			})
+		})
+		if err != nil && !isStopped {
+			yield(Release{}, err)
+		}
+	}
 }

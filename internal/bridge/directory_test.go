@@ -19,6 +19,16 @@ import (
 
 var version1Pin = datadir.Pin{Service: "bridge", FormatVersion: 1, GenesisHash: protocol.Hash{1}}
 
+func readWholeRecord(t *testing.T, dataDir string, genesisHash protocol.Hash) protocol.BridgeRecord {
+	record, err := ReadRecord(dataDir, genesisHash)
+	require.NoError(t, err)
+	for release, err := range IterateReleases(dataDir, genesisHash) {
+		require.NoError(t, err)
+		record.Releases = append(record.Releases, release)
+	}
+	return record
+}
+
 func TestReadRecord(t *testing.T) {
 	dataDir := filepath.Join(t.TempDir(), "bridge")
 	genesisHash := protocol.Hash{1}
@@ -40,8 +50,7 @@ func TestReadRecord(t *testing.T) {
 			f.synchronizeReleases(ctx), f.custody.synchronizeLists(ctx))
 	}))
 
-	record, err := ReadRecord(dataDir, genesisHash)
-	require.NoError(t, err)
+	record := readWholeRecord(t, dataDir, genesisHash)
 	checkpoints := map[protocol.Hash][]protocol.Hash{}
 	for _, root := range arbiter.roots {
 		checkpoints[root.ClaimID] = []protocol.Hash{root.Root}

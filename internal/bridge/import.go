@@ -123,7 +123,7 @@ func NewBridgeSource(settings Config) ReleaseSource {
 		var releases []Release
 		err = withStore(dataDir, domain.GenesisHash, &pebble.Options{}, func(s *store) error {
 			return s.viewState(func(reader pebble.Reader) (err error) {
-				releases, err = listSpentReleases(reader)
+				releases, err = listSpentReleases(reader, s.getHeader())
 				return cmp.Or(err, checkRecordIsComplete(s.getHeader(), releases, domain, target))
 			})
 		})
@@ -142,8 +142,12 @@ func NewBridgeSource(settings Config) ReleaseSource {
 }
 
 // listSpentReleases returns the recorded releases with their proofs, except the unpaid ones.
-func listSpentReleases(reader pebble.Reader) ([]Release, error) {
-	replicated, replicatedError := listReplicated(reader)
+func listSpentReleases(reader pebble.Reader, recorded header) ([]Release, error) {
+	var replicated []Release
+	replicatedError := visitReplicated(reader, recorded.getReplicatedCount(), func(release Release) bool {
+		replicated = append(replicated, release)
+		return true
+	})
 	unreplicated, unreplicatedError := scanTable[Release](reader, tableUnreplicated.makeKey(), math.MaxInt)
 	unpaid, unpaidError := scanTable[Release](reader, tableUnpaid.makeKey(), math.MaxInt)
 	unpaidHashes := map[protocol.Hash]bool{}

@@ -70,15 +70,15 @@ func fetchPayers(
 	if err := cmp.Or(domainError, configError); err != nil {
 		return nil, fmt.Errorf("read the earlier deployment: %w", err)
 	}
-	payers := &previousPayers{releaseCount: summary.ReleaseCount}
+	payers := &previousPayers{releaseCount: summary.ReleaseCount, ruleVersion: summary.RuleVersion}
 	var unreachableURLs []string
 	for index, status := range fetchStatuses(ctx, urls) {
 		if status == nil || status.Genesis.Hash() != domain.Hash() {
 			unreachableURLs = append(unreachableURLs, urls[index])
 			continue
 		}
-		err := checkNothingUnlisted(ctx, urls[index], *status, newReleaseSource(previous), summary.ReleaseCount)
-		if err != nil {
+		list := newReleaseSource(previous, summary.RuleVersion)
+		if err := checkNothingUnlisted(ctx, urls[index], *status, list, summary.ReleaseCount); err != nil {
 			return nil, err
 		}
 		payers.bridges = append(payers.bridges, status)
@@ -100,7 +100,7 @@ func fetchPayers(
 
 // previousPayers decides which of an earlier deployment's releases its bridges pay.
 type previousPayers struct {
-	releaseCount protocol.Uint64
+	releaseCount, ruleVersion protocol.Uint64
 	// Among the epochs of the releases so far, certifiedEpoch is the last with a certificate, and uncertifiedEpoch is
 	// the first without one, or 0.
 	certifiedEpoch, uncertifiedEpoch protocol.Uint64
@@ -112,7 +112,7 @@ type previousPayers struct {
 func (p *previousPayers) visitSpent(
 	ctx context.Context, previous previousArbiter, records stoppedRecords, visit func([]Release) error,
 ) error {
-	err := newReleaseSource(previous).visitPages(ctx, 1, p.releaseCount, func(releases []Release) error {
+	err := newReleaseSource(previous, p.ruleVersion).visitPages(ctx, 1, p.releaseCount, func(releases []Release) error {
 		p.readCertificates(ctx, previous, releases)
 		credited, others := records.removeListed(releases)
 		spent, err := p.selectSpent(others)

@@ -84,7 +84,7 @@ func readStoppedRecords(domain *protocol.Domain, dataDirs []string) (stoppedReco
 		err := withStoreCopy(dataDir, domain.GenesisHash, func(s *store) error {
 			records.headers[dataDir] = s.getHeader()
 			return s.viewState(func(reader pebble.Reader) error {
-				releases, err := listSpentReleases(reader)
+				releases, err := listSpentReleases(reader, s.getHeader())
 				return cmp.Or(err, checkRecordIsComplete(s.getHeader(), releases, domain, domain),
 					records.addReleases(reader, removeProofs(releases)))
 			})

@@ -85,7 +85,7 @@ func TestImportComparesTheReleasesOfAHaltedBridgeWithTheList(t *testing.T) {
 }
 
 func TestImportComparesARecordThatHasGrownSinceItsStatus(t *testing.T) {
-	list, earlier := newReleaseSource(newRetiredArbiter(t, 2, 3)), Status{Totals: Totals{ReleaseCount: 1}}
+	list, earlier := newReleaseSource(newRetiredArbiter(t, 2, 3), 0), Status{Totals: Totals{ReleaseCount: 1}}
 	for number, isListed := range map[uint64]bool{1: false, 3: true} {
 		f := recordReleases(t, openTestStore(t, vfs.NewMem()), 0, 2, number)
 		require.NoError(t, f.setHaltCause("root 2 is recorded"))

@@ -33,8 +33,7 @@ func TestVersion2DirectoryOpensWholeAndPaysNothingAgain(t *testing.T) {
 	dataDir, genesisHash := t.TempDir(), protocol.Hash{1}
 	require.NoError(t, os.CopyFS(dataDir, os.DirFS("testdata/v2")))
 
-	record, err := ReadRecord(dataDir, genesisHash)
-	require.NoError(t, err)
+	record := readWholeRecord(t, dataDir, genesisHash)
 	require.Equal(t, protocol.BridgeRecord{
 		GenesisHash: genesisHash, Roots: arbiter.roots, Deposits: arbiter.deposits, Payouts: arbiter.payouts,
 		RuleVersion: protocol.RuleVersion2, Releases: arbiter.releases, Bridge: arbiter.control,

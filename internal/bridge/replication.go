@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,10 +20,10 @@ var errReleasesDiffer = errors.New("the arbiter has lost or changed recorded rel
 // doubles until the lists agree.
 const minTruncatedCount = 4096
 
-func newReleaseSource(arbiter arbiterClient) source[Release] {
+func newReleaseSource(arbiter arbiterClient, ruleVersion protocol.Uint64) source[Release] {
 	getNumber := func(release Release) protocol.Uint64 { return release.Number }
 	return source[Release]{
-		itemName: "release", getPage: arbiter.GetReleases, getNumber: getNumber,
+		itemName: "release", getPage: client.SelectReleasePages(arbiter, ruleVersion), getNumber: getNumber,
 		getPageSize: func() protocol.Uint64 { return protocol.MaxPageSize },
 	}
 }
@@ -242,13 +242,27 @@ func (t *transaction) truncateReplicated() error {
 	return err
 }
 
-// listReplicated returns the recorded prefix of the arbiter's list.
-func listReplicated(reader pebble.Reader) (releases []Release, err error) {
-	chunks, err := scanTable[releaseChunk](reader, tableReplicated.makeKey(), math.MaxInt)
-	for _, chunk := range chunks {
-		releases = append(releases, chunk.Releases...)
+// visitReplicated passes the count recorded items of the arbiter's list to visit, until that returns false.
+func visitReplicated(reader pebble.Reader, count protocol.Uint64, visit func(Release) bool) error {
+	const chunksPerRead = 16
+	for next := protocol.Uint64(1); next <= count; {
+		chunks, err := scanTable[releaseChunk](reader, tableReplicated.makeNumberKey(next), chunksPerRead)
+		if err != nil {
+			return err
+		} else if len(chunks) == 0 {
+			return fmt.Errorf("the record has %d listed releases, expected %d", next-1, count)
+		}
+		for _, chunk := range chunks {
+			for _, release := range chunk.Releases {
+				if release.Number != next {
+					return fmt.Errorf("the record has release %d, expected release %d", release.Number, next)
+				} else if next++; !visit(release) {
+					return nil
+				}
+			}
+		}
 	}
-	return releases, err
+	return nil
 }
 
 func (t *transaction) markUnreplicated(release Release) {

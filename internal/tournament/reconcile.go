@@ -57,7 +57,7 @@ func (m *Machine) isResolutionWithheld(c *claim) bool {
 	return m.isResolutionAllowed != nil && m.getWindowEndMs(c, c.isEndorsed) != 0 && !m.isResolutionAllowed(c.epoch)
 }
 
-// compareLists returns an error unless each list of the state starts with that of record.
+// compareLists returns an error unless the state's deposits and payouts start with those of record.
 func (m *Machine) compareLists(record *protocol.BridgeRecord) error {
 	deposits := make([]protocol.DepositRecord, len(record.Deposits))
 	for index, deposit := range record.Deposits {
@@ -69,22 +69,6 @@ func (m *Machine) compareLists(record *protocol.BridgeRecord) error {
 	if err := compareItems(m.store, payoutList, record.Payouts); err != nil {
 		return fmt.Errorf("payout %w", err)
 	}
-	index := 0
-	for stored := range m.archive.scanReleases(0) {
-		if index == len(record.Releases) {
-			break
-		}
-		recorded := record.Releases[index].WithoutProof()
-		recorded.Nonce = stored.Nonce // An import has given a release a new nonce, which the hash chain omits.
-		if recorded != stored.WithoutProof() {
-			return fmt.Errorf("release %d is %+v in the bridge record, but %+v in the state",
-				index+1, recorded, stored.WithoutProof())
-		}
-		index++
-	}
-	if index < len(record.Releases) {
-		return fmt.Errorf("release %d of the bridge record does not follow from the state", index+1)
-	}
 	return nil
 }
 
@@ -95,8 +79,11 @@ func (m *Machine) replayRecord(record *protocol.BridgeRecord, notices []NoticeSt
 			return err
 		}
 	}
+	if err := m.replayRuleVersion(record); err != nil {
+		return err
+	}
 	// An action can append releases too, whose position only the recorded list shows.
-	if err := m.replayReleases(record.Releases); err != nil {
+	if err := m.replayReleases(record); err != nil {
 		return err
 	}
 	lastSequence, err := m.replayRules(record, notices)

@@ -2,20 +2,25 @@ package tournament
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"arbiter/protocol"
 )
 
-// replayRules repeats the rise of the rule version, the governance actions and the certificate revocations that record
-// has and the state lacks. It returns the highest sequence that those actions imply.
-func (m *Machine) replayRules(record *protocol.BridgeRecord, notices []NoticeStatus) (protocol.Uint64, error) {
+func (m *Machine) replayRuleVersion(record *protocol.BridgeRecord) error {
 	if err := checkVersionSupported(record.RuleVersion); err != nil {
-		return 0, err
+		return err
 	}
 	if version := inferRuleVersion(record); version > m.rules.RuleVersion {
 		m.raiseRuleVersion(version)
 	}
+	return nil
+}
+
+// replayRules repeats the governance actions and the certificate revocations that record has and the state lacks.
+// It returns the highest sequence that those actions imply.
+func (m *Machine) replayRules(record *protocol.BridgeRecord, notices []NoticeStatus) (protocol.Uint64, error) {
 	replay := governanceReplay{
 		machine: m, recorded: map[protocol.Uint64]*protocol.GovernanceRecord{}, ledger: *record,
 		hasNoticeEnded: map[protocol.Uint64]bool{}, lastSequence: m.results.count, effectSequence: m.getSequence(),
@@ -42,7 +47,7 @@ func inferRuleVersion(record *protocol.BridgeRecord) protocol.Uint64 {
 	switch {
 	case slices.ContainsFunc(record.Governance, isCombined):
 		return max(record.RuleVersion, protocol.RuleVersion3)
-	case len(record.Governance)+len(record.RevokedCertificates)+len(record.Releases) > 0, record.Bridge.DeniedEpoch > 0:
+	case len(record.Governance)+len(record.RevokedCertificates) > 0, record.Bridge.DeniedEpoch > 0:
 		return max(record.RuleVersion, protocol.RuleVersion2)
 	}
 	return record.RuleVersion
@@ -135,14 +140,32 @@ func (r *governanceReplay) advanceTime(timeMs protocol.Uint64) {
 	}
 }
 
-// replayReleases appends the lost releases.
-func (m *Machine) replayReleases(releases []protocol.ReleaseRecord) error {
-	for _, release := range releases {
-		if release.Number <= m.releases.count {
+// replayReleases compares the releases that the state has, and appends the lost ones. It reads the record once.
+func (m *Machine) replayReleases(record *protocol.BridgeRecord) error {
+	nextStored, stop := iter.Pull(m.archive.scanReleases(0))
+	defer stop()
+	storedCount, number := m.releases.count, protocol.Uint64(0)
+	for release, err := range record.IterateReleases() {
+		if number++; err != nil {
+			return err
+		} else if release.Number != number {
+			return fmt.Errorf("release %d of the bridge record has number %d", number, release.Number)
+		}
+		if number <= storedCount {
+			stored, _ := nextStored()
+			release.Nonce = stored.Nonce // An import has given a release a new nonce, which the hash chain omits.
+			if release.WithoutProof() != stored.WithoutProof() {
+				return fmt.Errorf("release %d is %+v in the bridge record, but %+v in the state",
+					number, release.WithoutProof(), stored.WithoutProof())
+			}
 			continue
 		}
+		stop() // A write ends the validity of a scan.
+		if !m.hasVersion2() {
+			m.raiseRuleVersion(protocol.RuleVersion2)
+		}
 		if err := m.checkNotReleased(release.WithdrawalHash); err != nil {
-			return fmt.Errorf("release %d of the bridge record: %w", release.Number, err)
+			return fmt.Errorf("release %d of the bridge record: %w", number, err)
 		}
 		m.appendRelease(release.Release)
 	}

@@ -148,3 +148,15 @@ func TestInconsistentScenariosAreRejected(t *testing.T) {
 		require.Error(t, scenario.Validate(), name)
 	}
 }
+
+func TestWithdrawalsOfADisputedEpochArePaidWithoutViolations(t *testing.T) {
+	scenario := newScenario(t)
+	scenario.Replicas, scenario.Identities, scenario.Withdrawals, scenario.EpochInterval = 1, 1, 40, time.Minute
+	scenario.BlocksPerEpoch, scenario.Entry = 240, EntrySeal
+	report, err := Run(t.Context(), scenario)
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Equal(t, 40, report.WithdrawalsPaid)
+	require.Equal(t, 1, report.EliminatedIdentities)
+	require.Positive(t, report.HoldToLastPaymentMs)
+}

@@ -187,8 +187,8 @@ func (s *Scenario) validateHosts() error {
 	isUnsupported := s.Rounds > 1 || s.NoProposer || s.RestartAgents || s.Entry == EntryEarly
 	switch {
 	case s.SealsOwnEpochs() && (isUnsupported || len(s.Loads) > 0):
-		return errors.New(
-			"--hosts and --withdrawals conflict with --rounds, --no-proposer, --restart-agents, --mix and --entry early")
+		return errors.New("--hosts and --withdrawals conflict with " +
+			"--rounds, --no-proposer, --restart-agents, --mix and --entry early")
 	case s.Withdrawals > 0 && (s.Depth > 1 || s.AttackedEpochs > 1 || s.LiveBlocks > 0 || s.OpGeth != nil):
 		return errors.New("--withdrawals conflicts with --depth, --attacked-epochs, --live-blocks and --chain op-geth")
 	case s.Hosts <= 1 && (s.LoseHost || s.HostCores > 0 || s.LiveBlocks > 0):

@@ -133,13 +133,15 @@ func (p *paymentRun) waitForHold(ctx context.Context) error {
 }
 
 func (p *paymentRun) removeFrozenPayers() {
-	p.payers = slices.DeleteFunc(p.payers, func(source *payer) bool { return slices.Contains(p.frozen, source.Process) })
+	p.payers = slices.DeleteFunc(p.payers, func(source *payer) bool {
+		return slices.Contains(p.frozen, source.Process)
+	})
 }
 
 // waitForPayments returns once every running bridge has credited all withdrawals.
 func (p *paymentRun) waitForPayments(ctx context.Context) error {
-	bridges := p.cluster.GetProcesses(deployment.Bridge)
-	replicaUsage, bridgeUsage := cluster.CombineUsage(p.cluster.Replicas), cluster.CombineUsage(bridges)
+	replicas, bridges := p.cluster.Replicas, p.cluster.GetProcesses(deployment.Bridge)
+	replicaUsage, bridgeUsage := cluster.CombineUsage(replicas), cluster.CombineUsage(bridges)
 	var acceptedEpoch protocol.Uint64
 	err := service.WaitUntil(ctx, paymentPollInterval, func() error {
 		paidCount, epoch, err := p.readProgress(ctx)
@@ -160,7 +162,7 @@ func (p *paymentRun) waitForPayments(ctx context.Context) error {
 		return err
 	})
 	p.report.HoldToLastPaymentMs = measure.ToMilliseconds(time.Since(p.holdEnd))
-	p.report.PaymentReplicaCPUSeconds = (cluster.CombineUsage(p.cluster.Replicas).CPUTime - replicaUsage.CPUTime).Seconds()
+	p.report.PaymentReplicaCPUSeconds = (cluster.CombineUsage(replicas).CPUTime - replicaUsage.CPUTime).Seconds()
 	p.report.PaymentBridgeCPUSeconds = (cluster.CombineUsage(bridges).CPUTime - bridgeUsage.CPUTime).Seconds()
 	return err
 }

@@ -22,7 +22,7 @@ import (
 func LoadRecord(path string, genesisHash protocol.Hash) (record protocol.BridgeRecord, err error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		record, err := bridge.ReadRecord(path, genesisHash)
-		record.Releases = append([]protocol.ReleaseRecord{}, record.Releases...) // See coversReleases.
+		record.ReleaseStream = bridge.IterateReleases(path, genesisHash)
 		return record, err
 	}
 	text, err := config.ReadText(path)
@@ -69,13 +69,15 @@ func LoadRecords(paths []string, genesisHash protocol.Hash) (records []protocol.
 	return records, nil
 }
 
-// mergeRecords returns everything that any record has. It fails unless they are prefixes of one history.
+// mergeRecords returns everything that any record has. It fails unless they are prefixes of one history, which for
+// the releases shows only when they are read.
 func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (protocol.BridgeRecord, error) {
 	merged := protocol.BridgeRecord{GenesisHash: domain.GenesisHash, Checkpoints: map[protocol.Hash][]protocol.Hash{}}
 	isSameRoot := func(a, b protocol.Root) bool { return domain.HashRoot(a) == domain.HashRoot(b) }
 	isSameAction := func(a, b protocol.GovernanceRecord) bool {
 		return domain.HashGovernance(&a.Governance) == domain.HashGovernance(&b.Governance)
 	}
+	merged.ReleaseStream = mergeReleases(records)
 	for index := range records {
 		record := &records[index]
 		if record.GenesisHash != domain.GenesisHash {
@@ -86,7 +88,6 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 			extendList("root", &merged.Roots, record.Roots, isSameRoot),
 			extendList("deposit", &merged.Deposits, record.Deposits, isSameDeposit),
 			extendList("payout", &merged.Payouts, record.Payouts, isSamePayout),
-			extendList("release", &merged.Releases, record.Releases, isSameRelease),
 			extendList("governance action", &merged.Governance, record.Governance, isSameAction),
 		)
 		if err != nil {
@@ -96,10 +97,6 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 			if action.Status != protocol.GovernancePending {
 				merged.Governance[position] = action
 			}
-		}
-		for position, release := range record.Releases {
-			// A bridge of the second release records no proofs, also after the rule version has risen.
-			merged.Releases[position].Proof = cmp.Or(merged.Releases[position].Proof, release.Proof)
 		}
 		for position, deposit := range record.Deposits {
 			merged.Deposits[position].Signature = cmp.Or(merged.Deposits[position].Signature, deposit.Signature)
@@ -118,7 +115,7 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 	return merged, nil
 }
 
-// Sequences and nonces can differ in one history: a bridge keeps the first if an item is repeated after a restore.
+// Sequences can differ in one history: a bridge keeps the first if an item is repeated after a restore.
 
 func isSamePayout(a, b protocol.Payout) bool {
 	a.Sequence = b.Sequence
@@ -128,11 +125,6 @@ func isSamePayout(a, b protocol.Payout) bool {
 func isSameDeposit(a, b protocol.DepositRecord) bool {
 	a.Sequence = b.Sequence
 	return a.WithoutSignature() == b.WithoutSignature()
-}
-
-func isSameRelease(a, b protocol.ReleaseRecord) bool {
-	a.Nonce = b.Nonce
-	return a.WithoutProof() == b.WithoutProof()
 }
 
 // extendList appends the items of other that follow those of merged.
@@ -260,5 +252,6 @@ func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, s
 
 // coversReleases is false for the record of a custodian, and of a bridge that has not caught up with the arbiter.
 func coversReleases(record *protocol.BridgeRecord) bool {
-	return !record.IsPartial && record.Releases != nil && record.Bridge != (protocol.BridgeState{})
+	hasList := record.Releases != nil || record.ReleaseStream != nil
+	return !record.IsPartial && hasList && record.Bridge != (protocol.BridgeState{})
 }

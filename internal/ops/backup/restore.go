@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"arbiter/internal/node/replica"
+	"arbiter/internal/node/storage"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/atomicfile"
@@ -76,12 +78,23 @@ type RestoreReport struct {
 }
 
 // Restore writes the data directories of a new cluster whose state agrees with the bridge's record.
-// It holds the state in memory, and leaves no output after an error.
-func Restore(options RestoreOptions) (RestoreReport, error) {
+// It keeps a further copy of the state beside them while it runs, and leaves no output after an error.
+func Restore(options RestoreOptions) (report RestoreReport, err error) {
 	if _, err := os.Lstat(options.OutputPath); err == nil {
 		return RestoreReport{}, fmt.Errorf("output directory %s: %w", options.OutputPath, fs.ErrExist)
 	}
-	old, err := loadSource(&options)
+	state, err := createScratchStore(filepath.Dir(filepath.Clean(options.OutputPath)))
+	if err != nil {
+		return RestoreReport{}, fmt.Errorf("create the output directory %s: %w", options.OutputPath, err)
+	}
+	defer state.remove()
+	storageError := storage.Catch(func() { report, err = restoreThrough(state, options) })
+	return report, cmp.Or(storageError, err)
+}
+
+// restoreThrough must run under storage.Catch. state is empty.
+func restoreThrough(state *scratchStore, options RestoreOptions) (RestoreReport, error) {
+	old, err := loadSource(&options, state)
 	if err != nil {
 		return RestoreReport{}, fmt.Errorf("load the source %s: %w", options.SourcePath, err)
 	}

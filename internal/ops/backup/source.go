@@ -24,10 +24,10 @@ const (
 	maxUncommittedMs = 1000
 )
 
-// source is a copy of the old cluster's state in memory.
+// source is a copy of the old cluster's state.
 type source struct {
 	domain        *protocol.Domain
-	state         *tournament.MemoryStore
+	state         *scratchStore
 	clusterID     protocol.Hash
 	members       []replica.Member
 	signerChanges []protocol.SignerChange
@@ -41,8 +41,8 @@ type source struct {
 	lastLoggedEpoch protocol.Uint64
 }
 
-func loadSource(options *RestoreOptions) (*source, error) {
-	s := &source{domain: options.Domain, state: tournament.NewMemoryStore()}
+func loadSource(options *RestoreOptions, state *scratchStore) (*source, error) {
+	s := &source{domain: options.Domain, state: state}
 	info, err := os.Stat(options.SourcePath)
 	if err != nil {
 		return nil, err

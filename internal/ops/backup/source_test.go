@@ -16,7 +16,14 @@ func TestReplayRefusesAFutureRuleVersion(t *testing.T) {
 	domain := protocoltest.NewDeployment(t, protocoltest.WithLatestRules).Domain
 	upgrade := tournament.NewInternalCommand(domain, protocol.Internal{RuleVersion: protocol.LatestRuleVersion + 1})
 	entries := []decodedEntry{{nowMs: 1, commands: []tournament.Command{upgrade}}}
-	s := &source{domain: domain, state: tournament.NewMemoryStore()}
+	s := &source{domain: domain, state: newScratchStore(t)}
 	err := storage.Catch(func() { s.replayLog(slices.Values(entries), []byte("{}"), false) })
 	require.ErrorContains(t, err, "this release supports at most")
+}
+
+func newScratchStore(t *testing.T) *scratchStore {
+	state, err := createScratchStore(t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(state.remove)
+	return state
 }

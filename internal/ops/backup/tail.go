@@ -12,9 +12,8 @@ import (
 // they stay. A claim whose window ends among them resolves only with evidence that the resolution was committed,
 // because the majority may have acknowledged a rival instead.
 func (s *source) replayTail(tail []decodedEntry) {
-	committed := s.state
-	s.state = committed.Clone()
-	complete := tournament.Open(s.domain, s.state)
+	completeState := s.state.fork()
+	complete := tournament.Open(s.domain, completeState)
 	for index, entry := range tail {
 		// A rejected command must not succeed for lack of a resolution.
 		var accepted []tournament.Command
@@ -25,19 +24,20 @@ func (s *source) replayTail(tail []decodedEntry) {
 		}
 		tail[index].commands = accepted
 	}
-	firstEpoch := tournament.Open(s.domain, committed).Summary().ResolvedEpoch
+	firstEpoch := tournament.Open(s.domain, s.state).Summary().ResolvedEpoch
 	s.lastLoggedEpoch = complete.Summary().ResolvedEpoch
 	for requiredEpoch := firstEpoch; requiredEpoch < s.lastLoggedEpoch; requiredEpoch++ {
-		state := committed.Clone()
+		state := s.state.fork()
 		machine := tournament.Open(s.domain, state)
 		machine.RestrictResolutions(func(epoch protocol.Uint64) bool {
-			return epoch <= requiredEpoch || s.isConfirmed(epoch)
+			return epoch <= requiredEpoch || s.isConfirmed(tournament.NewArchive(s.domain, completeState), epoch)
 		})
 		if applyPayments(machine, tail) {
-			s.state = state
+			s.state.mergeFork(state)
 			return
 		}
 	}
+	s.state.mergeFork(completeState)
 }
 
 // applyPayments applies entries, and reports whether every release and bond withdrawal among them succeeds. A replica
@@ -46,7 +46,8 @@ func applyPayments(machine *tournament.Machine, entries []decodedEntry) bool {
 	for _, entry := range entries {
 		for index, outcome := range machine.Apply(entry.nowMs, entry.commands) {
 			command := &entry.commands[index]
-			if outcome.Err != nil && (command.Release != nil || command.ReleaseBatch != nil || command.Withdraw != nil) {
+			isPayment := command.Release != nil || command.ReleaseBatch != nil || command.Withdraw != nil
+			if outcome.Err != nil && isPayment {
 				return false
 			}
 		}
@@ -54,9 +55,8 @@ func applyPayments(machine *tournament.Machine, entries []decodedEntry) bool {
 	return true
 }
 
-// isConfirmed reports whether confirmedRoots has the state's root of epoch, or of a later one.
-func (s *source) isConfirmed(epoch protocol.Uint64) bool {
-	archive := tournament.NewArchive(s.domain, s.state)
+// isConfirmed reports whether confirmedRoots has archive's root of epoch, or of a later one.
+func (s *source) isConfirmed(archive tournament.Archive, epoch protocol.Uint64) bool {
 	return slices.ContainsFunc(s.confirmedRoots, func(confirmed protocol.Root) bool {
 		if confirmed.Epoch < epoch {
 			return false

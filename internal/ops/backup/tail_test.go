@@ -38,7 +38,7 @@ func TestUncommittedEntryResolvesOnlyAConfirmedRoot(t *testing.T) {
 			newEntry(0, d.SignSeal(1), d.SignBond(proposer.Address()), d.SignProposal(proposer, claim, 0)),
 			newEntry(d.Domain.WindowMs, last),
 		}
-		s := &source{domain: d.Domain, state: tournament.NewMemoryStore(), confirmedRoots: confirmedRoots}
+		s := &source{domain: d.Domain, state: newScratchStore(t), confirmedRoots: confirmedRoots}
 		require.NoError(t, storage.Catch(func() { s.replayLog(slices.Values(entries), clusterRecord, false) }))
 		return tournament.Open(d.Domain, s.state)
 	}
