@@ -34,7 +34,9 @@ var (
 // takes 20 s, and the latency counts from the view's scheduled start. Run it with -benchtime 1x -v.
 func BenchmarkAddressViews(b *testing.B) {
 	const roundCount, roundDuration, pageSize = 3, 20 * time.Second, 10
-	network := devnettest.OpenDevnet(b, devnet.DefaultOptions())
+	options := devnet.DefaultOptions()
+	options.Counts[deployment.Rollup] = 3
+	network := devnettest.OpenDevnet(b, options)
 	require.NoError(b,
 		network.Start(b.Context(), deployment.Node, deployment.Rollup, deployment.Proposer, deployment.Bridge))
 	sent := payWithdrawals(b, network)

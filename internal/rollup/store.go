@@ -115,8 +115,9 @@ func openStore(fs vfs.FS, directory string, genesis *protocol.Genesis, config *C
 	s := &store{genesis: genesis, layout: *genesis, config: config}
 	var reportDamage context.CancelCauseFunc
 	s.intact, reportDamage = context.WithCancelCause(context.Background())
+	// Pebble charges its memtables to the cache, so the cache must be several times as large.
 	options := &pebble.Options{
-		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 32 << 20, MemTableSize: 32 << 20,
+		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 96 << 20, MemTableSize: 16 << 20,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			reportDamage(unusableStoreError{fmt.Errorf("%s: %w", info.Path, info.Details)})
 		}},

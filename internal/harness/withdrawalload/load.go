@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 
@@ -49,6 +50,9 @@ type Options struct {
 	// Seed determines the senders and the withdrawals. A chain takes each seed once.
 	Seed  uint64
 	Count int
+	// Rate, if it is positive, sends that many withdrawals a second as wallets do: each in a call of
+	// eth_sendRawTransaction, and the senders in turn. It should be below half of the number of senders.
+	Rate int
 }
 
 // Withdrawal is a withdrawal that a block holds.
@@ -56,6 +60,8 @@ type Withdrawal struct {
 	TransactionHash protocol.Hash
 	Sender, Target  protocol.Address
 	Value           protocol.Amount
+	// Latency is set only with a Rate. It is the time from the scheduled call until its success.
+	Latency time.Duration
 }
 
 // GetUser returns the address of the target with a rank below UserCount. Rank 0 is the busiest.
@@ -69,6 +75,7 @@ func Run(ctx context.Context, options Options) ([]Withdrawal, error) {
 	workers := make([]*worker, workerCount)
 	for index := range workers {
 		workers[index] = newWorker(&options, index)
+		defer workers[index].client.CloseIdleConnections()
 	}
 	if err := fundSenders(ctx, workers); err != nil {
 		return nil, fmt.Errorf("fund the senders: %w", err)
@@ -77,22 +84,30 @@ func Run(ctx context.Context, options Options) ([]Withdrawal, error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	for index, current := range workers {
 		share := withdrawals[index*options.Count/workerCount : (index+1)*options.Count/workerCount]
-		tasks.Go(func() error { return current.sendWithdrawals(ctx, share) })
+		send := current.sendLists
+		if options.Rate > 0 {
+			send = current.sendAtRate
+		}
+		tasks.Go(func() error { return send(ctx, share) })
 	}
 	return withdrawals, tasks.Wait()
 }
 
 // worker owns its senders, so that their nonces stay in order.
 type worker struct {
-	options  *Options
-	urlIndex int
-	random   *rand.Rand
-	senders  []*protocol.Signer
-	nonces   []protocol.Uint64
+	options     *Options
+	index       int
+	client      *http.Client
+	targetRanks *rand.Zipf
+	random      *rand.Rand
+	senders     []*protocol.Signer
+	nonces      []protocol.Uint64
 }
 
 func newWorker(options *Options, index int) *worker {
-	w := &worker{options: options, urlIndex: index, random: rand.New(rand.NewPCG(options.Seed, uint64(index)))}
+	w := &worker{options: options, index: index, random: rand.New(rand.NewPCG(options.Seed, uint64(index)))}
+	w.targetRanks = rand.NewZipf(w.random, zipfExponent, zipfOffset, UserCount-1)
+	w.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: sendersPerWorker}}
 	for senderIndex := range min(sendersPerWorker, options.Count/workerCount+1) {
 		key := crypto.Keccak256(fmt.Appendf(nil, "sender %d %d %d", options.Seed, index, senderIndex))
 		w.senders = append(w.senders, protocol.NewSigner(crypto.ToECDSAUnsafe(key)))
@@ -105,7 +120,7 @@ func fundSenders(ctx context.Context, workers []*worker) error {
 	first := workers[0]
 	options := first.options
 	var nonce protocol.Uint64
-	err := first.retryCall(ctx, func(connection *rpc.Client) error {
+	err := first.retryCall(ctx, 0, func(connection *rpc.Client) error {
 		return connection.CallContext(ctx, &nonce, "eth_getTransactionCount", options.Funder.Address(), "latest")
 	})
 	value := big.NewInt(int64(MaxValue * (options.Count/workerCount + 1)))
@@ -126,20 +141,47 @@ func fundSenders(ctx context.Context, workers []*worker) error {
 	return err
 }
 
-// sendWithdrawals fills withdrawals. It signs each list while the previous one is in flight.
-func (w *worker) sendWithdrawals(ctx context.Context, withdrawals []Withdrawal) error {
+// signWithdrawal returns the next withdrawal of the sender with an index.
+func (w *worker) signWithdrawal(senderIndex uint64) (*types.Transaction, Withdrawal) {
+	sender, target := w.senders[senderIndex], GetUser(w.targetRanks.Uint64())
+	value := protocol.NewAmount(1 + w.random.Uint64N(MaxValue))
+	transaction := opstack.SignWithdrawal(sender, w.options.ChainID, w.nonces[senderIndex], target, value)
+	w.nonces[senderIndex]++
+	return transaction,
+		Withdrawal{TransactionHash: transaction.Hash(), Sender: sender.Address(), Target: target, Value: value}
+}
+
+// sendAtRate fills withdrawals, in an open loop.
+func (w *worker) sendAtRate(ctx context.Context, withdrawals []Withdrawal) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	start := time.Now()
+	for index := range withdrawals {
+		var transaction *types.Transaction
+		transaction, withdrawals[index] = w.signWithdrawal(uint64(index % len(w.senders)))
+		due := start.Add(time.Duration(index) * workerCount * time.Second / time.Duration(w.options.Rate))
+		service.Sleep(ctx, time.Until(due))
+		calls.Go(func() error {
+			encoded, err := transaction.MarshalBinary()
+			if err != nil {
+				return err
+			}
+			defer func() { withdrawals[index].Latency = time.Since(due) }()
+			return w.retryCall(ctx, index, func(connection *rpc.Client) error {
+				return connection.CallContext(ctx, nil, "eth_sendRawTransaction", hexutil.Bytes(encoded))
+			})
+		})
+	}
+	return calls.Wait()
+}
+
+// sendLists fills withdrawals. It signs each list while the previous one is in flight.
+func (w *worker) sendLists(ctx context.Context, withdrawals []Withdrawal) error {
 	senderRanks := rand.NewZipf(w.random, zipfExponent, zipfOffset, uint64(len(w.senders)-1))
-	targetRanks := rand.NewZipf(w.random, zipfExponent, zipfOffset, UserCount-1)
 	var call errgroup.Group
 	for list := range slices.Chunk(withdrawals, rollup.MaxSentTransactions) {
 		transactions := make(types.Transactions, len(list))
 		for index := range list {
-			rank := senderRanks.Uint64()
-			sender, target := w.senders[rank], GetUser(targetRanks.Uint64())
-			value := protocol.NewAmount(1 + w.random.Uint64N(MaxValue))
-			transactions[index] = opstack.SignWithdrawal(sender, w.options.ChainID, w.nonces[rank], target, value)
-			list[index] = Withdrawal{transactions[index].Hash(), sender.Address(), target, value}
-			w.nonces[rank]++
+			transactions[index], list[index] = w.signWithdrawal(senderRanks.Uint64())
 		}
 		if err := call.Wait(); err != nil {
 			return err
@@ -157,7 +199,7 @@ func (w *worker) sendTransactions(ctx context.Context, transactions types.Transa
 			return err
 		}
 	}
-	return w.retryCall(ctx, func(connection *rpc.Client) error {
+	return w.retryCall(ctx, w.index, func(connection *rpc.Client) error {
 		var results []rollup.SendResult
 		if err := connection.CallContext(ctx, &results, "rollup_sendTransactions", pending); err != nil {
 			return err
@@ -178,18 +220,18 @@ func (w *worker) sendTransactions(ctx context.Context, transactions types.Transa
 	})
 }
 
-func (w *worker) retryCall(ctx context.Context, call func(*rpc.Client) error) error {
+// retryCall begins with the node at urlIndex, modulo their number.
+func (w *worker) retryCall(ctx context.Context, urlIndex int, call func(*rpc.Client) error) error {
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	return service.WaitUntil(ctx, retryInterval, func() error {
-		connection, err := rpc.DialContext(ctx, w.options.URLs[w.urlIndex%len(w.options.URLs)])
+		connection, err := rpc.DialOptions(ctx, w.options.URLs[urlIndex%len(w.options.URLs)],
+			rpc.WithHTTPClient(w.client))
 		if err == nil {
 			defer connection.Close()
 			err = call(connection)
 		}
-		if err != nil {
-			w.urlIndex++
-		}
+		urlIndex++
 		return err
 	})
 }
