@@ -4,16 +4,19 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"arbiter/internal/executor/workerpb"
+	"arbiter/internal/fleet/wire"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/tasklog"
 )
@@ -21,8 +24,12 @@ import (
 const (
 	// uploadInterval bounds the records that a killed worker takes with it.
 	uploadInterval = time.Second
-	// minUploadInterval limits the CPU time that one stream takes from an executor.
-	minUploadInterval = 50 * time.Millisecond
+	// maxSnapshotSize holds tasklog.MaxUploadedRecords. The values in JSON take up to 60 times their size in memory.
+	maxSnapshotSize = 64 << 10
+	// All workers together may upload maxUploadRate bytes a second, which is four times what 8,000 busy slots need.
+	// Each message counts as snapshotOverhead bytes more.
+	maxUploadRate    = 4 << 20
+	snapshotOverhead = 256
 	// finalUploadTimeout is the longest time by which the last records delay a worker's exit.
 	finalUploadTimeout = time.Second
 )
@@ -30,7 +37,12 @@ const (
 // recordsService receives the task records of workers.
 type recordsService struct {
 	workerpb.UnimplementedRecordsServer
-	inbox *tasklog.Inbox
+	inbox   *tasklog.Inbox
+	limiter *rate.Limiter
+}
+
+func newRecordsService(inbox *tasklog.Inbox) recordsService {
+	return recordsService{inbox: inbox, limiter: rate.NewLimiter(maxUploadRate, maxSnapshotSize+snapshotOverhead)}
 }
 
 // Upload implements workerpb.RecordsServer.
@@ -44,16 +56,29 @@ func (s recordsService) Upload(stream workerpb.Records_UploadServer) error {
 		} else if err != nil {
 			return err
 		}
-		var snapshot tasklog.Snapshot
-		if err = json.Unmarshal(message.GetJson(), &snapshot); err == nil {
-			clockOffset = min(clockOffset, time.Since(snapshot.Time))
+		receiveTime := time.Now()
+		snapshot, err := s.decodeSnapshot(stream.Context(), message.GetJson())
+		if err == nil {
+			clockOffset = min(clockOffset, receiveTime.Sub(snapshot.Time))
 			err = s.inbox.AddSnapshot(snapshot, clockOffset)
 		}
 		if err != nil {
 			return status.Errorf(codes.InvalidArgument, "invalid snapshot: %.200s", err)
 		}
-		service.Sleep(stream.Context(), minUploadInterval)
 	}
+}
+
+func (s recordsService) decodeSnapshot(ctx context.Context, encoded []byte) (snapshot tasklog.Snapshot, _ error) {
+	if len(encoded) > maxSnapshotSize {
+		return snapshot, fmt.Errorf("it has %d bytes, expected at most %d", len(encoded), maxSnapshotSize)
+	}
+	if err := s.limiter.WaitN(ctx, snapshotOverhead+len(encoded)); err != nil {
+		return snapshot, err
+	}
+	if err := json.Unmarshal(encoded, &snapshot); err != nil {
+		return snapshot, err
+	}
+	return snapshot, wire.CheckID(snapshot.Worker)
 }
 
 // recordUploader sends each of a worker's records to at most one executor.

@@ -33,7 +33,7 @@ func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity, runti
 	addWorkerGauges(runtime, h.queue)
 	inbox := new(tasklog.Inbox)
 	runtime.HandlePrivate("GET "+tasklog.InboxPath, inbox.NewHandler())
-	workerpb.RegisterRecordsServer(server.ForRole(pki.RoleWorker), recordsService{inbox: inbox})
+	workerpb.RegisterRecordsServer(server.ForRole(pki.RoleWorker), newRecordsService(inbox))
 	limited := netutil.LimitListener(listener, 2*maxWorkerCount)
 	return server.Serve(ctx, limited, identity.NewServerConfig(pki.RoleWorker))
 }

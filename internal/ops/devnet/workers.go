@@ -69,7 +69,9 @@ func (d *Devnet) WaitForWorkers(ctx context.Context, processes []*Process) error
 			if !process.IsRunning() {
 				return service.MarkPermanent(process.DescribeExit())
 			}
-			isListed := slices.ContainsFunc(listed, func(w executor.WorkerInfo) bool { return w.ID == process.Name })
+			isListed := slices.ContainsFunc(listed, func(w executor.WorkerInfo) bool {
+				return w.ID == process.Name && w.SlotCount > 0 // The slots arrive with its first report.
+			})
 			if err == nil && !isListed {
 				err = fmt.Errorf("no executor lists %s", process.Name)
 			}
