@@ -11,30 +11,17 @@ set -euo pipefail
 
 # The namespaces, and every process in them, end with the script.
 if [[ $$ != 1 ]]; then exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"; fi
+# shellcheck source=scripts/capped-hosts.sh
+source "$(dirname "$0")/capped-hosts.sh"
 PATH=$(realpath "${1:?expected BIN_DIRECTORY}"):$PATH
 output_directory=$(realpath -m "${2:?expected OUTPUT_DIRECTORY}")
-mkdir -p "$output_directory" /run/netns
-mount -t tmpfs tmpfs /run/netns
+mkdir -p "$output_directory"
 deployment=$(mktemp -d)
 seed=${SEED:-$RANDOM}
 voter_hosts=(192.0.2.1 192.0.2.2 192.0.2.3)
 non_voting_hosts=(192.0.2.4 192.0.2.5 192.0.2.6)
 declare -A process_ids=()
 trap '{ kill -KILL "${process_ids[@]}" || true; wait; } 2>/dev/null; rm -rf "$deployment"' EXIT
-
-create_host() {
-	local host=$1 port=port${1##*.} limit=(root tbf rate 500mbit burst 128kb latency 50ms)
-	ip netns add "$host"
-	ip link add "$port" master switch up type veth peer name eth0 netns "$host"
-	ip -n "$host" address add "$host/24" dev eth0
-	ip -n "$host" link set eth0 up
-	ip -n "$host" link set lo up
-	tc qdisc add dev "$port" "${limit[@]}"
-	tc -n "$host" qdisc add dev eth0 "${limit[@]}"
-}
-
-# get_field NAME FIELD prints a field of an instance.
-get_field() { jq -r ".instances[] | select(.name == \"$1\") | .$2" "$deployment/deployment.json"; }
 
 # fetch_route NAME PATH prints a response of the instance's metrics listener.
 fetch_route() { ip netns exec "$(get_field "$1" host)" curl -sf "http://$(get_field "$1" metricsAddress)$2"; }
@@ -121,9 +108,7 @@ measure_epoch() {
 	seed=$((seed + 1))
 }
 
-ip link set lo up
-ip link add switch up type bridge
-ip address add 192.0.2.100/24 dev switch
+create_switch
 for host in "${voter_hosts[@]}" "${non_voting_hosts[@]}"; do create_host "$host"; done
 
 {

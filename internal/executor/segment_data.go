@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 
 	"google.golang.org/grpc"
 
@@ -29,6 +30,7 @@ const (
 type dataSettings struct {
 	cacheSizeMB int
 	listen      string
+	storeURL    string
 }
 
 func (c *Config) getDataSettings() dataSettings {
@@ -36,13 +38,16 @@ func (c *Config) getDataSettings() dataSettings {
 }
 
 func (c *WorkerConfig) getDataSettings() dataSettings {
-	return dataSettings{cacheSizeMB: c.CacheSizeMB, listen: c.DataListen}
+	return dataSettings{cacheSizeMB: c.CacheSizeMB, listen: c.DataListen, storeURL: c.ObjectStoreURL}
 }
 
 func (d dataSettings) validate() error {
 	err := config.CheckRange("cache_size_mb", d.cacheSizeMB, 0, maxCacheSizeMB)
 	if d.listen != "" {
 		err = errors.Join(err, config.CheckAddress("data_listen", d.listen))
+	}
+	if d.storeURL != "" && !strings.HasPrefix(d.storeURL, "s3://") {
+		err = errors.Join(err, errors.New("object_store_url does not start with s3://"))
 	}
 	return err
 }
@@ -62,6 +67,11 @@ func openSegmentData(
 	options.CacheSize = int64(settings.cacheSizeMB) * 1e6
 	if settings.cacheSizeMB == 0 {
 		options.CacheEpochs = 0
+	}
+	if settings.storeURL != "" {
+		if options.Store, err = witness.OpenStore(ctx, settings.storeURL); err != nil {
+			return nil, fmt.Errorf("object_store_url: %w", err)
+		}
 	}
 	if settings.listen != "" {
 		if options.PeerListener, err = new(net.ListenConfig).Listen(ctx, "tcp", settings.listen); err != nil {
@@ -83,6 +93,8 @@ func openSegmentData(
 		func() int { return d.coordinator.GetStatus().AvailableSegmentCount })
 	addGauge(runtime, "arbiter_placement_missing_objects", "Segments and ledgers that the caches have yet to obtain.",
 		func() int { return d.coordinator.GetStatus().MissingObjectCount })
+	addGauge(runtime, "arbiter_placement_unheld_segments", "Segments of the next epoch to resolve that no worker has.",
+		func() int { return d.coordinator.GetStatus().UnheldSegmentCount })
 	return d, nil
 }
 

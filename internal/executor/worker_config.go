@@ -16,18 +16,20 @@ import (
 	"arbiter/internal/platform/service"
 )
 
-// WorkerConfig is the configuration file that all workers of a deployment share. It holds no secret.
+// WorkerConfig is the configuration file that all workers of a deployment share. It holds no secret of another
+// service.
 type WorkerConfig struct {
 	service.Settings
 	connect.Endpoints
-	ID          string      `toml:"id" comment:"Name in arbiter workers. It must be unique. An empty value uses the host name and a random suffix."`
-	Genesis     config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
-	Executors   []string    `toml:"executors" comment:"worker_listen address of each executor that may use the slots."`
-	RollupURLs  []string    `toml:"rollup_urls" comment:"HTTP URL of each rollup node."`
-	DataDir     config.Path `toml:"data_dir" comment:"Directory for the data of segments. Each worker on a machine needs its own. Its loss costs only downloads."`
-	CacheSizeMB int         `toml:"cache_size_mb" comment:"Most disk space for that data. 0 downloads each task's data at its start."`
-	DataListen  string      `toml:"data_listen" comment:"host:port at which other workers read that data, with mutual TLS. Port 0 selects a free one. An empty value disables it."`
-	Slots       int         `toml:"slots" comment:"Tasks computed at once. Each uses one core. 0 uses all cores."`
+	ID             string      `toml:"id" comment:"Name in arbiter workers. It must be unique. An empty value uses the host name and a random suffix."`
+	Genesis        config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
+	Executors      []string    `toml:"executors" comment:"worker_listen address of each executor that may use the slots."`
+	RollupURLs     []string    `toml:"rollup_urls" comment:"HTTP URL of each rollup node."`
+	DataDir        config.Path `toml:"data_dir" comment:"Directory for the data of segments. Each worker on a machine needs its own. Its loss costs only downloads."`
+	CacheSizeMB    int         `toml:"cache_size_mb" comment:"Most disk space for that data. 0 downloads each task's data at its start."`
+	DataListen     string      `toml:"data_listen" comment:"host:port at which other workers read that data, with mutual TLS. Port 0 selects a free one. An empty value disables it."`
+	ObjectStoreURL string      `toml:"object_store_url" comment:"s3:// URL of a bucket through which workers exchange that data if they cannot reach each other."`
+	Slots          int         `toml:"slots" comment:"Tasks computed at once. Each uses one core. 0 uses all cores."`
 	Proving
 	TLS pki.Files `toml:"tls" comment:"Certificate with the worker role."`
 }

@@ -41,6 +41,10 @@ type testFleet struct {
 
 func newTestFleet(t *testing.T) *testFleet {
 	t.Parallel()
+	return startTestFleet(t)
+}
+
+func startTestFleet(t *testing.T) *testFleet {
 	node := rolluptest.NewNode(t, func(genesis *protocol.Genesis) { genesis.BlocksPerEpoch = 4 * testSegmentCount })
 	node.Config.Chain.Accounts, node.Config.Chain.TransfersPerBlock = 16_000, 3000
 	node.Config.EpochLimit = testEpochCount

@@ -112,7 +112,7 @@ func (s *Source) updateMember(change func(*member)) {
 	}
 	next := placement.Announcement{
 		SlotCount: s.options.SlotCount, EpochCount: s.options.CacheEpochs, Port: s.peerPort,
-		HasLocalNode: s.hasLocalNode(), Inventory: s.cache.getInventory(),
+		HasStore: s.options.Store != nil, HasLocalNode: s.hasLocalNode(), Inventory: s.cache.getInventory(),
 	}
 	m.requests = slices.DeleteFunc(m.requests, func(request segmentRequest) bool {
 		return time.Now().After(request.deadline) || s.hasBlocks(request.Segment, s.layout.BlocksPerSegment)
@@ -229,7 +229,6 @@ func (s *Source) obeyOrders(ctx context.Context) {
 			}
 		}
 	})
-	var warningTime time.Time
 	for ctx.Err() == nil {
 		l, ordered := s.takeOrder()
 		if l == nil {
@@ -241,14 +240,19 @@ func (s *Source) obeyOrders(ctx context.Context) {
 		}
 		err := s.runTransfer(ctx, ordered, func(int) {})
 		s.reportOutcome(l, ordered, err)
-		if err != nil && !errors.Is(err, errNotFound) && ctx.Err() == nil && time.Since(warningTime) > warningInterval {
-			warningTime = time.Now()
-			s.options.Logger.Warn("a transfer failed, so tasks may have to wait for their data", "error", err)
+		if err != nil && !errors.Is(err, errNotFound) && ctx.Err() == nil {
+			s.warnOfFailure(err)
 		}
 		if err == nil {
 			s.completeEpoch(ctx, ordered.Segment)
 		}
 	}
+}
+
+func (s *Source) warnOfFailure(err error) {
+	s.warnings.Do(func() {
+		s.options.Logger.Warn("a transfer failed, so tasks may have to wait for their data", "error", err)
+	})
 }
 
 // takeOrder returns the leader's transfer, or a nil link if that has none that is new.

@@ -21,7 +21,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"gocloud.dev/blob"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/placement"
@@ -55,6 +57,8 @@ type Options struct {
 	Identity *pki.Identity
 	// PeerListener is optional. Run serves the cache there, and closes it.
 	PeerListener net.Listener
+	// Store is optional. It replaces the peers among the sources that have one. Run closes it.
+	Store *blob.Bucket
 	// Arbiter is optional. Without it, the rollup nodes say which epochs are resolved.
 	Arbiter Arbiter
 	Logger  *slog.Logger
@@ -95,6 +99,7 @@ type Source struct {
 	sentSize      atomic.Int64
 	// slowCount is the number of doublings of a transfer's timeouts.
 	slowCount atomic.Int64
+	warnings  rate.Sometimes
 	// lastHedge is the last transfer that reserveHedge has admitted.
 	lastHedge atomic.Pointer[transfer]
 	// lastSealed is the last result of GetSealedHashes.
@@ -121,7 +126,7 @@ func NewSource(options Options) *Source {
 	s := &Source{
 		options: options, layout: layout, startTime: time.Now(), ordered: make(chan struct{}, 1),
 		downloader: &downloader{client: client, urls: options.URLs}, peerClient: newPeerClient(options.Identity),
-		backgroundSlot: semaphore.NewWeighted(1),
+		backgroundSlot: semaphore.NewWeighted(1), warnings: rate.Sometimes{Interval: warningInterval},
 		cache: &cache{
 			layout: layout, directory: options.CacheDirectory, maxSize: options.CacheSize,
 			epochs: map[protocol.Uint64]*cachedEpoch{},
@@ -164,6 +169,9 @@ func (s *Source) Run(ctx context.Context) {
 	s.cache.dropEpochs(func(protocol.Uint64) bool { return true })
 	s.downloader.client.CloseIdleConnections()
 	s.peerClient.CloseIdleConnections()
+	if s.options.Store != nil {
+		_ = s.options.Store.Close()
+	}
 }
 
 // listOrigins is ListWitnesses without the sharing.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"arbiter/internal/fleet/placement"
@@ -55,6 +56,9 @@ func (s *Source) runTransfer(ctx context.Context, ordered placement.Transfer, ad
 	if order.Source == placement.SourcePeer {
 		peer := &downloader{client: s.peerClient, urls: []string{"https://" + order.PeerAddress}}
 		return s.copyFromServer(ctx, order, peer)
+	}
+	if s.options.Store != nil {
+		return s.copyThroughStore(ctx, order)
 	}
 	return s.copyFromNodes(ctx, order)
 }
@@ -119,6 +123,10 @@ func (s *Source) copyFromServer(ctx context.Context, order copyOrder, server *do
 	})
 }
 
+func (s *Source) getTransferTimeout(size int) time.Duration {
+	return (overdueDelay + time.Duration(size)*time.Second/expectedBytesPerSecond) << s.slowCount.Load()
+}
+
 // limitTransfer cancels copyData when it stalls, or is slower than expectedBytesPerSecond. A rollup node may queue a
 // request, so its first byte may take longer. The timeouts double each time that they expire, so that a slow link gets
 // its data too.
@@ -127,7 +135,10 @@ func (s *Source) limitTransfer(
 ) error {
 	slowCount := s.slowCount.Load()
 	stallTimeout := overdueDelay << slowCount
-	timeout := stallTimeout + (time.Duration(size)*time.Second/expectedBytesPerSecond)<<slowCount
+	timeout := s.getTransferTimeout(size)
+	if order.Source == placement.SourceStore {
+		stallTimeout, timeout = storeTimeoutFactor*stallTimeout, storeTimeoutFactor*timeout
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
@@ -135,18 +146,16 @@ func (s *Source) limitTransfer(
 	if order.Source == placement.SourceRollup {
 		timer.Reset(nodeQueueTimeout << slowCount)
 	}
-	var deadline time.Time
+	// The deadline counts from the first read.
+	getDeadline := sync.OnceValue(func() time.Time { return time.Now().Add(timeout) })
 	err := copyData(ctx, func(size int) {
-		if deadline.IsZero() {
-			deadline = time.Now().Add(timeout)
-		}
-		timer.Reset(min(stallTimeout, time.Until(deadline)))
+		timer.Reset(min(stallTimeout, time.Until(getDeadline())))
 		s.receivedSizes[order.Source].Add(int64(size))
 		order.addWork(size)
 	})
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		s.slowCount.Store(min(slowCount+1, maxSlowCount))
-	} else if err == nil && time.Until(deadline) > timeout*3/4 {
+	} else if err == nil && time.Until(getDeadline()) > timeout*3/4 {
 		s.slowCount.Store(max(slowCount-1, 0))
 	}
 	return err

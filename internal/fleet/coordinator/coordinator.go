@@ -38,7 +38,6 @@ type Coordinator struct {
 	placer   *placement.Placer
 	sessions map[placement.MemberID]*session
 	lastID   placement.MemberID
-	status   placement.Status
 }
 
 // New returns a coordinator for a deployment with nodeCount rollup nodes.
@@ -71,7 +70,6 @@ func (c *Coordinator) runStep(window placement.Window, now time.Time) {
 	defer c.mutex.Unlock()
 	c.placer.SetWindow(window)
 	c.placer.Step(now)
-	c.status = c.placer.GetStatus()
 	// Members obey the executor that has run longest. One that no other process has joined comes last, and so does one
 	// that knows nothing to place.
 	rank := uint64(c.startTime.UnixNano())
@@ -97,7 +95,7 @@ func (c *Coordinator) runStep(window placement.Window, now time.Time) {
 func (c *Coordinator) GetStatus() placement.Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.status
+	return c.placer.GetStatus()
 }
 
 // OpenLink returns a link that lasts until ctx ends. host is the member's IP address, or empty for the executor

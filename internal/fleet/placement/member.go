@@ -19,6 +19,8 @@ const (
 	// transferTimeout is the time after which nobody waits for a transfer. It is the time of a full-size ledger at
 	// 50 Mbit/s. The transfer continues, and the member ends it if its source is too slow.
 	transferTimeout = 11 * time.Second
+	// storeTransferTimeout replaces it for a member that shares the link of a store with the others.
+	storeTransferTimeout = time.Minute
 )
 
 type member struct {
@@ -48,12 +50,13 @@ type member struct {
 type runningTransfer struct {
 	Transfer
 	// holder is nil for SourceRollup.
-	holder    *member
-	startTime time.Time
+	holder *member
+	// deadline is the time after which nobody waits for the transfer.
+	deadline time.Time
 }
 
 func (t *runningTransfer) isOverdue(now time.Time) bool {
-	return now.Sub(t.startTime) > transferTimeout
+	return now.After(t.deadline)
 }
 
 // isReliable reports whether others may count on the member's future transfers.

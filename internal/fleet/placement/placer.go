@@ -118,13 +118,16 @@ func (p *Placer) GetDirective(id MemberID) Directive {
 	return directive
 }
 
-// Status summarizes a placer as of its last Step.
+// Status summarizes a placer.
 type Status struct {
 	MemberCount int
 	// AvailableSegmentCount is the number of complete segments in the window.
 	AvailableSegmentCount int
 	// MissingObjectCount is 0 once every member has all that exists of its stripes.
 	MissingObjectCount int
+	// UnheldSegmentCount is the number of complete segments of the first epoch for which no member is ready, apart
+	// from those beside a rollup node.
+	UnheldSegmentCount int
 }
 
 // GetStatus counts one missing object while a plan is overdue.
@@ -137,6 +140,14 @@ func (p *Placer) GetStatus() Status {
 	}
 	for _, m := range p.sorted {
 		status.MissingObjectCount += m.missingCount
+	}
+	for index := range min(status.AvailableSegmentCount, p.layout.SegmentCount) {
+		isReady := func(m *member) bool {
+			return !m.HasLocalNode && m.Inventory.IsReady(p.layout, p.window, Segment{p.window.FirstEpoch, index})
+		}
+		if !slices.ContainsFunc(p.sorted, isReady) {
+			status.UnheldSegmentCount++
+		}
 	}
 	return status
 }

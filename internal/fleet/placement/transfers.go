@@ -55,7 +55,11 @@ func (p *Placer) orderTransfers(now time.Time) {
 		}
 		if m.running = r.findSource(missing); m.running != nil {
 			p.lastTransferID++
-			m.running.ID, m.running.Object, m.running.startTime = p.lastTransferID, missing.Object, now
+			m.running.ID, m.running.Object = p.lastTransferID, missing.Object
+			m.running.deadline = now.Add(transferTimeout)
+			if m.HasStore {
+				m.running.deadline = now.Add(storeTransferTimeout)
+			}
 			if missing.IsLedger {
 				m.running.BlockCount = 0
 			}
@@ -114,6 +118,9 @@ func (r *round) findSource(missing need) *runningTransfer {
 			transfer.NodeIndex = index
 		}
 	}
+	if m.HasStore {
+		extraCount = 1 // The transfer includes the upload, during which the node is idle.
+	}
 	if !m.HasLocalNode && r.nodeLoads[transfer.NodeIndex] >= nodeTransferCount+extraCount {
 		return nil
 	}
@@ -155,5 +162,8 @@ func (r *round) selectHolder(missing need, maxLoad int) (_ *runningTransfer, has
 
 // isInStore reports whether a holder with a store has written the object there, or has read it from there.
 func (r *round) isInStore(held holding, object Object) bool {
+	if running := held.member.running; running != nil && running.Object == object {
+		return false
+	}
 	return !object.IsLedger || slices.Contains(held.member.Inventory[object.Epoch].Ledgers, object.Index)
 }

@@ -10,6 +10,7 @@ import (
 
 	"arbiter/internal/executor"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/gateway"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
@@ -59,14 +60,19 @@ func (d *Deployment) assignWorkerAddresses() {
 	}
 }
 
-// buildWorkerConfig uses only what network.toml tells every client. The URLs of the deployment's own services contain
-// the rollup nodes' priority token, or the credentials of an existing chain's nodes.
+// buildWorkerConfig uses only what network.toml tells every client, and the workers' token. The URLs of the own
+// services contain the rollup nodes' priority token, or the credentials of an existing chain's nodes.
 func (d *Deployment) buildWorkerConfig() *executor.WorkerConfig {
 	c := executor.DefaultWorkerConfig()
 	c.Genesis = genesisName
 	c.TLS = relativeTLS
 	c.Executors = d.listWorkerAddresses()
 	c.RollupURLs = d.GetNetwork().GetRollupURLs()
+	if d.Chain == nil && d.derivePriorityToken() != "" {
+		for index, url := range c.RollupURLs {
+			c.RollupURLs[index] = gateway.FormatPriorityURL(url, gateway.DeriveWorkerToken(d.derivePriorityToken()))
+		}
+	}
 	c.ArbiterURLs = d.GetVoterURLs()
 	c.ArbiterCA = d.getArbiterCA()
 	return &c

@@ -4,13 +4,17 @@
 //   - Connections, and memory for request and response bodies. Package connlimit evicts connections beyond a limit.
 //   - CPU slots. Each call of a batch waits for a slot of its own, in a queue of package fairqueue.
 //
-// A request whose path starts with the priority prefix has separate slots, and its connection is never evicted.
+// A request whose path starts with the priority prefix has separate slots, and its connection is never evicted. One
+// with the workers' token has a third set of slots, and the public limits on connections and memory.
 package gateway
 
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/tls"
+	"encoding/hex"
 	"maps"
 	"net"
 	"net/http"
@@ -35,6 +39,8 @@ const (
 	// The client continues with a Range request.
 	publicDownloadTimeout = time.Minute
 	priorityDownloadCount = 4
+	// workerDownloadCount is the most that a placer orders from one rollup node at a time.
+	workerDownloadCount = 3
 )
 
 // Options configures a Server. A zero field selects its default.
@@ -59,13 +65,15 @@ type Options struct {
 
 // Server is an HTTP server. All routes are registered before Serve is called.
 type Server struct {
-	options     Options
-	mux         *http.ServeMux
-	connections *connlimit.Table
-	public      *lane
-	priority    *lane
-	verifier    *priority.Verifier
-	sentSize    atomic.Uint64
+	options        Options
+	mux            *http.ServeMux
+	connections    *connlimit.Table
+	public         *lane
+	priority       *lane
+	workers        *lane
+	verifier       *priority.Verifier
+	workerVerifier *priority.Verifier
+	sentSize       atomic.Uint64
 }
 
 // New returns a server without routes.
@@ -79,19 +87,34 @@ func New(options Options) *Server {
 	limits := connlimit.Options{MaxConnections: options.MaxConnections, MaxHeldBytes: options.MaxMemory}
 	public := newLane(options.Slots, 1)
 	public.requestMemory = semaphore.NewWeighted(int64(2*options.MaxMemory + requestCopyCount*options.MaxRequestSize))
+	workers := newLane(max(1, processorCount/2), workerDownloadCount)
+	workers.requestMemory = public.requestMemory
 	return &Server{
-		options:     options,
-		mux:         http.NewServeMux(),
-		connections: connlimit.NewTable(limits),
-		public:      public,
-		priority:    newLane(processorCount, priorityDownloadCount),
-		verifier:    priority.NewVerifier(options.PriorityToken),
+		options:        options,
+		mux:            http.NewServeMux(),
+		connections:    connlimit.NewTable(limits),
+		public:         public,
+		priority:       newLane(processorCount, priorityDownloadCount),
+		workers:        workers,
+		verifier:       priority.NewVerifier(options.PriorityToken),
+		workerVerifier: priority.NewVerifier(DeriveWorkerToken(options.PriorityToken)),
 	}
 }
 
 // FormatPriorityURL returns the URL under which the server at baseURL serves every route with priority.
 func FormatPriorityURL(baseURL, token string) string {
 	return strings.TrimSuffix(baseURL, "/") + priority.PathPrefix + token
+}
+
+// DeriveWorkerToken returns the token of untrusted machines. Anonymous clients cannot take its capacity, and its
+// holders cannot take that of priorityToken. It is "" if that is.
+func DeriveWorkerToken(priorityToken string) string {
+	if priorityToken == "" {
+		return ""
+	}
+	digest := hmac.New(sha256.New, []byte(priorityToken))
+	digest.Write([]byte("arbiter workers"))
+	return hex.EncodeToString(digest.Sum(nil)[:16])
 }
 
 // Handle registers a route whose response is at most a few MiB. handler runs in a CPU slot and writes to a buffer.
@@ -113,7 +136,7 @@ func (s *Server) HandleDownload(pattern string, handler http.Handler) {
 			panic(http.ErrAbortHandler)
 		}
 		defer current.lane.downloads.Release(1)
-		if current.lane == s.public {
+		if current.lane != s.priority {
 			timer := time.AfterFunc(publicDownloadTimeout, func() { _ = current.connection.Close() })
 			defer timer.Stop()
 		}
@@ -137,6 +160,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return service.ServeHTTP(ctx, limited, server) })
 	group.Go(func() error { return s.public.scheduler.Run(ctx) })
 	group.Go(func() error { return s.priority.scheduler.Run(ctx) })
+	group.Go(func() error { return s.workers.scheduler.Run(ctx) })
 	return group.Wait()
 }
 
@@ -149,6 +173,8 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		// Another token only loses its priority, so that the hosts can change to a new one in turn.
 		if s.verifier.AcceptCredential(credential) {
 			current.lane = s.priority
+		} else if s.workerVerifier.AcceptCredential(credential) {
+			current.lane = s.workers
 		}
 		request.URL.Path = path
 		request.URL.RawPath = ""

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -194,6 +195,27 @@ func TestPriorityRequestIsServedWhilePublicCapacityIsExhausted(t *testing.T) {
 	require.Contains(t, actual, `"xx"`)
 	connectionCount, _ := f.getUsage()
 	require.LessOrEqual(t, connectionCount, 4)
+}
+
+func TestWorkersShareNoSlotsWithThePublicOrWithPriorityRequests(t *testing.T) {
+	f := startServer(t, Options{PriorityToken: "secret", Slots: 1})
+	workerPath := FormatPriorityURL("", DeriveWorkerToken("secret"))
+	f.sendWithoutReading(t, formatCall("block", ""))
+	f.waitForCalls(t, 1)
+	_, actual := f.postBody(t, workerPath, formatCall("repeat", "2"))
+	require.Contains(t, actual, `"xx"`)
+
+	body := formatCall("block", "")
+	for range runtime.GOMAXPROCS(0) {
+		socket, err := net.Dial("tcp", f.address)
+		require.NoError(t, err)
+		defer socket.Close()
+		_, err = fmt.Fprintf(socket, strings.Replace(requestFormat, "/", workerPath, 1), len(body), body)
+		require.NoError(t, err)
+	}
+	f.waitForCalls(t, int64(2+max(1, runtime.GOMAXPROCS(0)/2)))
+	_, actual = f.postBody(t, FormatPriorityURL("", "secret"), formatCall("repeat", "2"))
+	require.Contains(t, actual, `"xx"`)
 }
 
 func TestRequestWithAnotherTokenIsServedWithoutPriority(t *testing.T) {
