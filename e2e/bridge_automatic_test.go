@@ -1,7 +1,12 @@
 package e2e
 
 import (
+	"bufio"
+	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +50,28 @@ func TestUserIsPaidWithoutAClaimAlsoByASuccessor(t *testing.T) {
 	next.waitForWithdrawal(unpaidHash, withdrawal.StateReleased)
 	next.requireBridgeBalance(user, protocol.NewAmount(1))
 	old.requireBridgeBalance(user, protocol.NewAmount(1))
+}
+
+func TestExamplePayerGetsAnAutomaticRelease(t *testing.T) {
+	h := startBridgeHarness(t, newQuickOptions(), settlementServices...)
+	binary := filepath.Join(t.TempDir(), "payer")
+	output, err := exec.CommandContext(h.ctx, "go", "build", "-o", binary, "../examples/payer").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	var signers []string
+	for _, signer := range h.GetNetwork().Signers {
+		signers = append(signers, signer.Hex())
+	}
+	payer := exec.CommandContext(h.ctx, binary, "1s", h.Domain.GenesisHash.Hex(),
+		strings.Join(h.GetNetwork().ArbiterURLs, ","), strings.Join(signers, ","))
+	payer.Stderr = t.Output()
+	lines, err := payer.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, payer.Start())
+	defer func() { _, _ = payer.Process.Kill(), payer.Wait() }()
+
+	user := protocol.Address{1}
+	hash := h.startWithdrawalTo(user)
+	line, err := bufio.NewReader(lines).ReadString('\n')
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf("pay 1 wei to %s for withdrawal %s\n", user, hash), line)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"arbiter/client"
 	"arbiter/internal/wire/quorum"
 	"arbiter/protocol"
 )
@@ -62,16 +63,8 @@ func (f *follower) overruleSummary(ctx context.Context, summary protocol.Summary
 // fetchMajorityControl returns the bridge state of a majority of the replicas. If no majority agrees, it returns every
 // reported pause and denial, so lost replicas in arbiter_urls neither end a pause nor block a payment.
 func (f *follower) fetchMajorityControl(ctx context.Context) (_ protocol.BridgeState, hasMajority bool) {
-	isEqual := func(a, b protocol.Summary) bool { return a.Bridge == b.Bridge }
-	summary, results, err := f.newSummaryReader().ReadMajority(ctx, isEqual, quorum.WaitForAll)
-	if err == nil {
-		return summary.Bridge, true
-	}
-	var merged protocol.BridgeState
-	for _, vote := range results.ListVotes() {
-		merged = merged.Merge(vote.Answer.Bridge)
-	}
-	return merged, false
+	summary, hasMajority := client.ReadMajorityControl(ctx, f.replicas)
+	return summary.Bridge, hasMajority
 }
 
 // confirmControl returns one replica's control with the pause and the denial of fetchMajorityControl.

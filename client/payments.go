@@ -1,0 +1,277 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/opstack"
+	"arbiter/internal/wire/quorum"
+	"arbiter/protocol"
+)
+
+const (
+	paymentPollInterval = 200 * time.Millisecond
+	// maxControlAge is how long one answer of a majority allows payments.
+	maxControlAge = time.Second
+	// majorityTimeout ends the wait for a replica that does not answer.
+	majorityTimeout = 5 * time.Second
+	// rootTimeout ends the wait for a resolved root that has no certificate.
+	rootTimeout     = 2 * time.Second
+	maxLinkRequests = 32
+)
+
+// SummaryReader is the part of Client that reads the summary.
+type SummaryReader interface {
+	GetSummary(ctx context.Context) (protocol.Summary, error)
+}
+
+// ReadMajorityControl returns a summary whose Bridge a majority of replicas reports. A pause has no certificate, so one
+// replica could omit it. Without a majority, only Bridge is set, and has every pause and denial that was reported.
+func ReadMajorityControl[R SummaryReader](ctx context.Context, replicas []R) (_ protocol.Summary, hasMajority bool) {
+	summary, results, err := quorum.Reader[R, protocol.Summary]{
+		Nodes: replicas, Timeout: majorityTimeout,
+		Query: func(ctx context.Context, replica R) (protocol.Summary, error) { return replica.GetSummary(ctx) },
+	}.ReadMajority(ctx, func(a, b protocol.Summary) bool { return a.Bridge == b.Bridge }, quorum.WaitForAll)
+	if err == nil {
+		return summary, true
+	}
+	var merged protocol.Summary
+	for _, vote := range results.ListVotes() {
+		merged.Bridge = merged.Bridge.Merge(vote.Answer.Bridge)
+	}
+	return merged, false
+}
+
+// ListPosition is a prefix of the list of releases.
+type ListPosition struct {
+	Count protocol.Uint64 `json:"count"`
+	// Hash is the result of protocol.ChainRelease for that prefix.
+	Hash protocol.Hash `json:"hash"`
+}
+
+// PaymentCursor is the progress of a payer. The zero value is the start.
+type PaymentCursor struct {
+	// Paid is a prefix of the list that holds nothing more to pay.
+	Paid ListPosition `json:"paid"`
+	// ClearedEpoch is the last epoch whose hold has ended. ClearedClaimID commits to its root and all earlier ones.
+	ClearedEpoch   protocol.Uint64 `json:"clearedEpoch"`
+	ClearedClaimID protocol.Hash   `json:"clearedClaimId"`
+}
+
+// Payment is a release that may be paid now.
+type Payment struct {
+	protocol.ReleaseRecord
+	// Cursor continues the stream once this payment and all earlier ones have been made.
+	Cursor PaymentCursor
+}
+
+// ErrFork means that the certified roots differ from those that the payer has accepted. A voter's key is stolen.
+var ErrFork = errors.New("the arbiter's roots differ from the accepted ones")
+
+// StreamPayments yields each release after cursor once it may be paid: a root that the pinned signers have certified
+// and that extends the earlier ones proves it, that root has passed hold before any denial of it, and a majority of the
+// endpoints has reported no pause within the last second. The hold runs only while each payment takes under 2 s.
+//
+// A release can be yielded again after a restart or a restore, so pay with its WithdrawalHash as the idempotency key.
+// The stream waits out outages. It ends after it yields an error: when ctx ends, with ErrFork, or for invalid data.
+func (c *Client) StreamPayments(
+	ctx context.Context, hold time.Duration, cursor PaymentCursor,
+) iter.Seq2[Payment, error] {
+	return func(yield func(Payment, error) bool) {
+		if len(c.options.Signers) == 0 || c.options.GenesisHash == (protocol.Hash{}) ||
+			c.options.SkipCertificateVerification {
+			yield(Payment{}, errors.New("a payer must pin Signers and GenesisHash, and verify certificates"))
+			return
+		}
+		s := &paymentStream{source: c, genesisHash: c.options.GenesisHash, hold: hold}
+		for _, endpoint := range opstack.RemoveDuplicateURLs(c.options.Endpoints) {
+			s.replicas = append(s.replicas, c.SingleAttempt(slices.Index(c.options.Endpoints, endpoint)))
+		}
+		s.run(ctx, cursor, yield)
+	}
+}
+
+// paymentSource is the part of Client that a paymentStream reads. It returns only roots with a verified certificate.
+type paymentSource interface {
+	ReleaseLister
+	GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
+	VerifyLink(ctx context.Context, parentID protocol.Hash, root protocol.Root) ([]protocol.Hash, error)
+}
+
+// paymentStream keeps no release in memory. It reads those that wait for a hold again when that has ended.
+type paymentStream struct {
+	source      paymentSource
+	replicas    []SummaryReader
+	genesisHash protocol.Hash
+	hold        time.Duration
+
+	clock HoldClock
+	// summary is the last one of a majority, which was requested at summaryTime.
+	summary     protocol.Summary
+	summaryTime time.Time
+	// roots holds the accepted roots from epoch 1 on, and holdStarts the reading of clock at each acceptance.
+	roots      []protocol.Root
+	holdStarts []time.Duration
+	// cursor.Paid ends before the first release that waits for its hold.
+	cursor PaymentCursor
+	// Within scanned, every proven release up to scannedEpoch has been yielded.
+	scanned      ListPosition
+	scannedEpoch protocol.Uint64
+}
+
+var errStreamStopped = errors.New("the caller has stopped the stream")
+
+func (s *paymentStream) run(ctx context.Context, cursor PaymentCursor, yield func(Payment, error) bool) {
+	s.cursor, s.scanned = cursor, cursor.Paid
+	for {
+		err := s.waitUntilUnpaused(ctx)
+		// The roots before the cursor's are not known to be the payer's until they link to it.
+		if err == nil && protocol.Uint64(len(s.roots)) >= s.cursor.ClearedEpoch {
+			err = s.scanReleases(ctx, yield)
+		}
+		if err = cmp.Or(err, sleepBetweenPolls(ctx)); err != nil {
+			if !errors.Is(err, errStreamStopped) {
+				yield(Payment{}, err)
+			}
+			return
+		}
+	}
+}
+
+func sleepBetweenPolls(ctx context.Context) error {
+	select {
+	case <-time.After(paymentPollInterval):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// waitUntilUnpaused returns once a majority has recently reported no pause. It accepts roots and ends holds meanwhile.
+func (s *paymentStream) waitUntilUnpaused(ctx context.Context) error {
+	for {
+		if err := s.acceptRoots(ctx); err != nil {
+			return err
+		}
+		requestTime, holdTime := time.Now(), s.clock.GetTime()
+		if summary, hasMajority := ReadMajorityControl(ctx, s.replicas); hasMajority {
+			s.summary, s.summaryTime = summary, requestTime
+			s.clock.RenewLease(summary.Bridge.Paused)
+			if !summary.Bridge.Paused {
+				s.endHolds(holdTime)
+				return nil
+			}
+		}
+		if err := sleepBetweenPolls(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// endHolds clears the roots whose hold had ended at the reading holdTime, which precedes the summary.
+func (s *paymentStream) endHolds(holdTime time.Duration) {
+	for index := s.cursor.ClearedEpoch; index < protocol.Uint64(len(s.roots)); index++ {
+		root, deniedEpoch := s.roots[index], s.summary.Bridge.DeniedEpoch
+		if holdTime < s.holdStarts[index]+s.hold || (deniedEpoch != 0 && root.Epoch >= deniedEpoch) {
+			return
+		}
+		s.cursor.ClearedEpoch, s.cursor.ClearedClaimID = root.Epoch, root.ClaimID
+	}
+}
+
+// acceptRoots appends one page of roots, if they have their certificates.
+func (s *paymentStream) acceptRoots(ctx context.Context) error {
+	nextEpoch := protocol.Uint64(len(s.roots)) + 1
+	if nextEpoch > s.summary.ResolvedEpoch {
+		return nil
+	}
+	pageContext, cancel := context.WithTimeout(ctx, rootTimeout)
+	defer cancel()
+	page, err := s.source.GetRoots(pageContext, nextEpoch, 0)
+	if err != nil {
+		return nil //nolint:nilerr // A root without a certificate must not delay the releases of earlier ones.
+	}
+	links, ctx := errgroup.WithContext(ctx)
+	links.SetLimit(maxLinkRequests)
+	parentID := s.genesisHash
+	if len(s.roots) > 0 {
+		parentID = s.roots[len(s.roots)-1].ClaimID
+	}
+	for index, root := range page.Items {
+		linkedID := parentID
+		links.Go(func() error {
+			if root.Epoch == s.cursor.ClearedEpoch && root.ClaimID != s.cursor.ClearedClaimID {
+				return fmt.Errorf("%w: epoch %d has claim %s, expected %s",
+					ErrFork, root.Epoch, root.ClaimID, s.cursor.ClearedClaimID)
+			}
+			_, err := s.source.VerifyLink(ctx, linkedID, root)
+			return err
+		})
+		parentID, page.Items[index].Signatures = root.ClaimID, nil
+	}
+	if err := links.Wait(); err != nil {
+		return err
+	}
+	s.roots = append(s.roots, page.Items...)
+	s.holdStarts = append(s.holdStarts, slices.Repeat([]time.Duration{s.clock.GetTime()}, len(page.Items))...)
+	return nil
+}
+
+// scanReleases yields the releases that are new, or whose hold has ended since the last scan.
+func (s *paymentStream) scanReleases(ctx context.Context, yield func(Payment, error) bool) error {
+	summary, roots, cursor, position := s.summary, s.roots, s.cursor, s.scanned
+	if cursor.ClearedEpoch > s.scannedEpoch {
+		position = cursor.Paid
+	}
+	reader := ReleaseReader{Lister: s.source}
+	reader.GetAcceptedRoot = func(_ context.Context, epoch protocol.Uint64) (*protocol.Root, error) {
+		if epoch > cursor.ClearedEpoch {
+			return nil, nil
+		}
+		return &roots[epoch-1], nil
+	}
+	for releases, err := range reader.ReadPages(ctx, position.Count+1, summary) {
+		if err != nil {
+			return err
+		}
+		for _, release := range releases {
+			isWaiting := release.Proof != nil && release.Epoch > cursor.ClearedEpoch
+			followsPaid := position == cursor.Paid
+			position = ListPosition{release.Number, protocol.ChainRelease(position.Hash, release.Release)}
+			if followsPaid && !isWaiting {
+				cursor.Paid = position
+			}
+			if release.IsProven && (release.Number > s.scanned.Count || release.Epoch > s.scannedEpoch) {
+				err = s.yieldPayment(ctx, Payment{ReleaseRecord: release.ReleaseRecord, Cursor: cursor}, yield)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if position != (ListPosition{summary.ReleaseCount, summary.ReleaseHash}) {
+		// A restore has changed the list, or a replica has sent another one.
+		cursor.Paid, position = ListPosition{}, ListPosition{}
+	}
+	s.cursor.Paid, s.scanned, s.scannedEpoch = cursor.Paid, position, cursor.ClearedEpoch
+	return nil
+}
+
+func (s *paymentStream) yieldPayment(ctx context.Context, payment Payment, yield func(Payment, error) bool) error {
+	if time.Since(s.summaryTime) > maxControlAge {
+		if err := s.waitUntilUnpaused(ctx); err != nil {
+			return err
+		}
+	}
+	if !yield(payment, nil) {
+		return errStreamStopped
+	}
+	return nil
+}

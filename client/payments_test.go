@@ -1,0 +1,190 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/protocol"
+	"arbiter/protocol/protocoltest"
+)
+
+const testHold = 10 * time.Second
+
+// fakeOutbox is a replica whose lists a test can rewrite. Epoch e has the withdrawals from index 0 to 10e-1.
+type fakeOutbox struct {
+	mutex    sync.Mutex
+	roots    []protocol.Root
+	releases []protocol.Release
+	control  protocol.BridgeState
+}
+
+func newTestReleases(epoch protocol.Uint64) (protocol.Hash, []protocol.Release) {
+	return protocoltest.NewReleases(epoch, 10*int(epoch), protocol.Address{1}, protocol.NewAmount(7))
+}
+
+func (o *fakeOutbox) applyChange(change func()) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	change()
+}
+
+func (o *fakeOutbox) resolveEpoch() {
+	o.applyChange(func() {
+		parent := protocol.Root{}
+		if len(o.roots) > 0 {
+			parent = o.roots[len(o.roots)-1]
+		}
+		root, _ := newTestReleases(parent.Epoch + 1)
+		claimID := protocol.ComputeClaimID(parent.ClaimID, []protocol.Hash{root})
+		o.roots = append(o.roots, protocol.Root{Epoch: parent.Epoch + 1, Root: root, ClaimID: claimID})
+	})
+}
+
+// listRelease appends the release of the withdrawal at index against epoch, and returns its hash.
+func (o *fakeOutbox) listRelease(epoch protocol.Uint64, index int, changes ...func(*protocol.Release)) protocol.Hash {
+	_, releases := newTestReleases(epoch)
+	for _, change := range changes {
+		change(&releases[index])
+	}
+	o.applyChange(func() { o.releases = append(o.releases, releases[index]) })
+	return releases[index].WithdrawalHash
+}
+
+func (o *fakeOutbox) GetSummary(context.Context) (summary protocol.Summary, err error) {
+	o.applyChange(func() {
+		summary.ResolvedEpoch, summary.Bridge = protocol.Uint64(len(o.roots)), o.control
+		for _, release := range o.releases {
+			summary.ReleaseCount++
+			summary.ReleaseHash = protocol.ChainRelease(summary.ReleaseHash, release)
+		}
+	})
+	return summary, nil
+}
+
+func (o *fakeOutbox) GetRoots(
+	_ context.Context, from protocol.Uint64, _ int,
+) (page protocol.Page[protocol.Root], err error) {
+	o.applyChange(func() { page.Items = slices.Clone(o.roots[from-1:]) })
+	return page, nil
+}
+
+func (*fakeOutbox) VerifyLink(_ context.Context, parentID protocol.Hash, root protocol.Root) ([]protocol.Hash, error) {
+	if !root.Extends(parentID, []protocol.Hash{root.Root}) {
+		return nil, ErrInvalidResponse
+	}
+	return nil, nil
+}
+
+func (o *fakeOutbox) GetReleases(
+	_ context.Context, from protocol.Uint64, limit int,
+) (page protocol.Page[protocol.ReleaseRecord], err error) {
+	o.applyChange(func() { page.Items = protocol.NumberReleases(from, o.releases[from-1:][:min(limit, 2)]) })
+	return page, nil
+}
+
+func (o *fakeOutbox) GetPackedReleases(
+	ctx context.Context, from protocol.Uint64, limit int,
+) (protocol.Page[protocol.ReleaseRecord], error) {
+	return o.GetReleases(ctx, from, limit)
+}
+
+// testPayer records what a stream yields. It belongs to a synctest bubble.
+type testPayer struct {
+	t *testing.T
+	// mutex guards the other fields.
+	mutex  sync.Mutex
+	paid   []protocol.Hash
+	cursor PaymentCursor
+	err    error
+}
+
+func startPayer(t *testing.T, cursor PaymentCursor, source *fakeOutbox, otherReplicas ...SummaryReader) *testPayer {
+	p := &testPayer{t: t}
+	s := &paymentStream{source: source, replicas: append(otherReplicas, source), hold: testHold}
+	go s.run(t.Context(), cursor, func(payment Payment, err error) bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.err = err; err == nil {
+			p.paid, p.cursor = append(p.paid, payment.WithdrawalHash), payment.Cursor
+		}
+		return true
+	})
+	return p
+}
+
+// requirePaidWithin advances the clock, and requires that exactly expected were yielded meanwhile.
+func (p *testPayer) requirePaidWithin(duration time.Duration, expected ...protocol.Hash) {
+	p.t.Helper()
+	time.Sleep(duration)
+	synctest.Wait()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	require.Equal(p.t, expected, p.paid)
+	p.paid = nil
+}
+
+func TestPaymentsWaitForTheirOwnHoldAndOmitUnprovenReleases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outbox := new(fakeOutbox)
+		outbox.resolveEpoch()
+		first := outbox.listRelease(1, 0)
+		outbox.listRelease(1, 1, func(r *protocol.Release) { r.Target[0]++ })
+		outbox.listRelease(1, 2, func(r *protocol.Release) { r.Proof, r.Imported = nil, true })
+		outbox.listRelease(2, 15, func(r *protocol.Release) { r.Epoch = 1 })
+		payer := startPayer(t, PaymentCursor{}, outbox)
+		payer.requirePaidWithin(testHold - time.Second)
+		payer.requirePaidWithin(2*time.Second, first)
+
+		outbox.resolveEpoch()
+		held, later := outbox.listRelease(2, 11), outbox.listRelease(1, 3)
+		payer.requirePaidWithin(time.Second, later)
+		restarted := startPayer(t, payer.cursor, outbox)
+		restarted.requirePaidWithin(time.Second, later)
+		payer.requirePaidWithin(testHold, held)
+		restarted.requirePaidWithin(0, held)
+		payer.requirePaidWithin(testHold)
+	})
+}
+
+func TestPaymentsObeyThePauseAndTheDenialOfAMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outbox, majority := new(fakeOutbox), new(fakeOutbox)
+		var hashes []protocol.Hash
+		for _, replica := range []*fakeOutbox{outbox, majority} {
+			replica.resolveEpoch()
+			replica.resolveEpoch()
+			hashes = []protocol.Hash{replica.listRelease(2, 0), replica.listRelease(1, 1)}
+		}
+		majority.control.Paused = true
+		payer := startPayer(t, PaymentCursor{}, outbox, majority, majority)
+		payer.requirePaidWithin(2 * testHold)
+		majority.applyChange(func() { majority.control = protocol.BridgeState{DeniedEpoch: 2} })
+		payer.requirePaidWithin(testHold - time.Second) // The hold has not run during the pause.
+		payer.requirePaidWithin(3*testHold, hashes[1])
+	})
+}
+
+func TestPaymentsStartAgainAfterARestoreAndEndAtAFork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outbox := new(fakeOutbox)
+		outbox.resolveEpoch()
+		first := outbox.listRelease(1, 0)
+		payer := startPayer(t, PaymentCursor{}, outbox)
+		payer.requirePaidWithin(2*testHold, first)
+		outbox.applyChange(func() { outbox.releases = nil })
+		second := outbox.listRelease(1, 1)
+		payer.requirePaidWithin(time.Second, second)
+
+		forked := payer.cursor
+		forked.Paid, forked.ClearedClaimID = ListPosition{}, protocol.Hash{1}
+		payer = startPayer(t, forked, outbox)
+		payer.requirePaidWithin(2 * testHold)
+		require.ErrorIs(t, payer.err, ErrFork)
+	})
+}
