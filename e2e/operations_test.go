@@ -56,7 +56,7 @@ func TestEachHostIsLostAndReplacedUnderAttack(t *testing.T) {
 		o.claimWithdrawal(o.startWithdrawal())
 		acknowledged := o.startWithdrawal()
 		o.destroyHost(host)
-		o.claimWithdrawal(acknowledged)
+		o.waitForAutomaticRelease(acknowledged)
 		o.claimWithdrawal(o.startWithdrawal())
 		o.followSteps(o.runCommand("init --dir . --replace-host " + host + "=" + successor))
 		stopAttack()
@@ -337,6 +337,14 @@ func (o *operator) startWithdrawal() protocol.Hash {
 func (o *operator) claimWithdrawal(hash protocol.Hash) {
 	o.t.Helper()
 	o.runCommand("withdrawal claim --network . --wait " + hash.Hex())
+}
+
+func (o *operator) waitForAutomaticRelease(hash protocol.Hash) {
+	o.t.Helper()
+	o.waitUntil(func() bool {
+		release, err := o.Client.GetRelease(o.ctx, hash)
+		return err == nil && release != nil
+	})
 }
 
 func (o *operator) requireEachReleasedOnce() {

@@ -105,7 +105,7 @@ func withFollower(
 		options.proofSources = append(options.proofSources, node)
 	}
 	if len(settings.RollupURLs) > 0 && !settings.WaitForClaims {
-		nodes, err := opstack.NewFailoverClient(settings.RollupURLs, &domain.Genesis)
+		nodes, err := opstack.NewDeploymentClient(settings.RollupURLs, settings.ArbiterCA, &domain.Genesis)
 		if err != nil {
 			return err
 		}

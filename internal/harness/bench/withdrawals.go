@@ -53,10 +53,13 @@ func (r *runner) startWithdrawals(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	var urls []string
+	for _, node := range r.cluster.GetProcesses(deployment.Rollup) {
+		urls = append(urls, node.GetRPCURL())
+	}
 	start := time.Now()
 	r.withdrawals, err = withdrawalload.Run(ctx, withdrawalload.Options{
-		URLs: r.cluster.GetNetwork().GetRollupURLs(), ChainID: r.cluster.Domain.ChainID, Funder: funder,
-		Seed: r.Seed, Count: r.Withdrawals,
+		URLs: urls, ChainID: r.cluster.Domain.ChainID, Funder: funder, Seed: r.Seed, Count: r.Withdrawals,
 	})
 	if err != nil {
 		return fmt.Errorf("start the withdrawals; raise --epoch-interval if their epoch has ended: %w", err)
