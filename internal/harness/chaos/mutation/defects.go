@@ -82,8 +82,8 @@ var defects = []defect{
 	}},
 	{"rollup-acknowledges-early", "sequencer_loss", history.PromiseRollupDurability, []substitution{
 		// The node acknowledges a transaction while it is still submitting it.
-		{"internal/rollup/access.go", "rejection := a.offerMessage(ctx, message, encoded)",
-			"go a.offerMessage(context.WithoutCancel(ctx), message, encoded); var rejection error"},
+		{"internal/rollup/submit.go", "rejection = a.offerSequence(ctx, sequence)",
+			"go a.offerSequence(context.WithoutCancel(ctx), sequence)"},
 		{"internal/rollup/access.go", "waitUntilCurrent(ctx context.Context) error {", "$0 return nil;"},
 	}},
 	{"executor-trusts-workers", "worker_lie", history.PromiseCorrectRoot, []substitution{
