@@ -38,15 +38,15 @@ func (c *chunkServer) listBlocks(selected selection) ([]*chain.Block, error) {
 }
 
 func (s *store) buildChunk(block protocol.Uint64) ([]byte, error) {
-	messages, err := s.getMessages(block)
+	messages, err := s.listMessages(block, block)
 	if err != nil {
 		return nil, err
 	}
-	body := s.rebuildBody(block, messages)
-	if body.Start, err = s.buildBlockStart(block, messages); err != nil {
+	body := s.rebuildBody(block, messages[0])
+	if body.Start, err = s.buildBlockStart(block, messages[0]); err != nil {
 		return nil, err
 	}
-	return body.EncodeChunk()
+	return rlp.EncodeToBytes(&body)
 }
 
 func (c *chunkServer) encodeManifest(ctx context.Context, selected selection) ([]byte, error) {
@@ -79,14 +79,13 @@ func (c *chunkServer) serveChunks(writer http.ResponseWriter, request *http.Requ
 	if !isValid {
 		return
 	}
-	blocks, err := c.listBlocks(
-		selection{selected.Epoch, protocol.Uint64(selected.Segment), protocol.Uint64(selected.BlockCount)})
+	blocks, err := c.listBlocks(selected)
 	if err != nil {
 		writeDownloadError(writer, err)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	for _, block := range blocks[1+selected.Start:] {
+	for _, block := range blocks[1+selected.start:] {
 		chunk, err := c.store.buildChunk(block.Number)
 		if err == nil {
 			_, err = writer.Write(chunk)

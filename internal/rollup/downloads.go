@@ -27,7 +27,13 @@ type download struct {
 }
 
 // selection is an epoch whose parent is complete, a valid segment index, and a number of that segment's first blocks.
-type selection struct{ epoch, segment, blockCount protocol.Uint64 }
+type selection struct {
+	epoch, segment, blockCount protocol.Uint64
+	// start is the index of the first of those blocks whose chunk is sent.
+	start int
+	// hasStarts selects a Start in each body, in place of the witness's Nodes.
+	hasStarts bool
+}
 
 // registerDownloads also serves /v1/segments and /v1/ledgers, from which earlier releases' executors prefetch.
 func registerDownloads(server *gateway.Server, s *store, limit *bandwidthLimit) {
@@ -62,7 +68,7 @@ func registerDownloads(server *gateway.Server, s *store, limit *bandwidthLimit) 
 }
 
 // parseSelection answers the request itself unless it selects an epoch whose parent is complete.
-func (s *store) parseSelection(writer http.ResponseWriter, request *http.Request) (_ chain.Selection, isValid bool) {
+func (s *store) parseSelection(writer http.ResponseWriter, request *http.Request) (_ selection, isValid bool) {
 	selected, err := chain.ParseSelection(s.genesis, request)
 	switch {
 	case err != nil:
@@ -70,9 +76,15 @@ func (s *store) parseSelection(writer http.ResponseWriter, request *http.Request
 	case selected.Epoch == 0 || selected.Epoch > s.getCompletedEpoch()+1:
 		writeDownloadError(writer, fmt.Errorf("epoch %d: %w", selected.Epoch, errNotProduced))
 	default:
-		return selected, true
+		return selection{
+			epoch: selected.Epoch, segment: protocol.Uint64(selected.Segment), start: selected.Start,
+			blockCount: protocol.Uint64(selected.BlockCount),
+			// The starts of full blocks would exceed the memory for a buffered response.
+			hasStarts: request.Header.Get(chain.StartsHeader) != "" &&
+				s.config.GetBulkWitnessSize(s.genesis) > maxBufferedWitnessSize,
+		}, true
 	}
-	return selected, false
+	return selection{}, false
 }
 
 func writeDownloadError(writer http.ResponseWriter, err error) {
@@ -90,8 +102,7 @@ func (d download) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if !isValid {
 		return
 	}
-	data, err := d.encode(request.Context(),
-		selection{selected.Epoch, protocol.Uint64(selected.Segment), protocol.Uint64(selected.BlockCount)})
+	data, err := d.encode(request.Context(), selected)
 	if err != nil {
 		writeDownloadError(writer, err)
 		return

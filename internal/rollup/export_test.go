@@ -11,7 +11,6 @@ import (
 
 	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/service"
-	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
@@ -39,25 +38,6 @@ func PruneEpochs(settings *Config, domain *protocol.Domain, lastEpoch protocol.U
 		err = errors.Join(err, s.db.DeleteRange(makeKey(prefix, 1), makeKey(prefix, lastEpoch+1), pebble.Sync))
 	}
 	return errors.Join(err, s.close())
-}
-
-// AddBlockStarts sets the Start of each body from the store of a stopped node.
-func AddBlockStarts(settings *Config, domain *protocol.Domain, witness *chain.Witness) (err error) {
-	s, err := openStore(vfs.Default, string(settings.DataDir), &domain.Genesis, &settings.Chain)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.close()) }()
-	head, err := s.readBlock([]byte{prefixHead})
-	s.setHead(head)
-	for index := 0; err == nil && index < len(witness.Bodies); index++ {
-		number := witness.Parent.Number + 1 + protocol.Uint64(index)
-		var messages []*chain.Message
-		if messages, err = s.getMessages(number); err == nil {
-			witness.Bodies[index].Start, err = s.buildBlockStart(number, messages)
-		}
-	}
-	return err
 }
 
 // SnapshotInstaller installs the certified snapshot from the first of the members' readers.

@@ -2,7 +2,9 @@ package rollup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
@@ -55,27 +57,31 @@ func (s *store) buildSegment(selected selection) (*chain.Witness, error) {
 		return nil, err
 	}
 	witness := &chain.Witness{Parent: *parent}
-	var messages []*chain.Message
-	for number := parent.Number + 1; number <= lastBlock; number++ {
-		blockMessages, err := s.getMessages(number)
-		if err != nil {
-			return nil, err
+	messages, err := s.listMessages(parentBlock+1, lastBlock)
+	for index := 0; err == nil && index < len(messages); index++ {
+		number := parentBlock + 1 + protocol.Uint64(index)
+		body := s.rebuildBody(number, messages[index])
+		if selected.hasStarts {
+			body.Start, err = s.buildBlockStart(number, messages[index])
 		}
-		witness.Bodies = append(witness.Bodies, s.rebuildBody(number, blockMessages))
-		messages = append(messages, blockMessages...)
+		witness.Bodies = append(witness.Bodies, body)
 	}
-	witness.Nodes, err = chain.CollectNodes(s.getNode, parent.AccountsRoot, messages)
+	if err == nil && !selected.hasStarts {
+		witness.Nodes, err = chain.CollectNodes(s.getNode, parent.AccountsRoot, slices.Concat(messages...))
+	}
 	return witness, err
 }
 
-// getMessages returns the executed messages of a block that is not after the head.
-func (s *store) getMessages(block protocol.Uint64) ([]*chain.Message, error) {
-	inclusions, err := s.getInclusions(block)
-	messages := make([]*chain.Message, len(inclusions))
-	for index := 0; err == nil && index < len(inclusions); index++ {
-		messages[index], err = inclusions[index].decodeMessage()
-	}
-	return messages, err
+// listMessages returns the executed messages of each block from firstBlock to lastBlock, which is not after the head.
+func (s *store) listMessages(firstBlock, lastBlock protocol.Uint64) (messages [][]*chain.Message, decodeErr error) {
+	messages = make([][]*chain.Message, lastBlock+1-firstBlock)
+	err := s.scanInclusions(firstBlock, lastBlock, func(included *inclusion) bool {
+		var message *chain.Message
+		message, decodeErr = included.decodeMessage()
+		messages[included.BlockNumber-firstBlock] = append(messages[included.BlockNumber-firstBlock], message)
+		return decodeErr == nil
+	})
+	return messages, errors.Join(err, decodeErr)
 }
 
 func (s *store) rebuildBody(block protocol.Uint64, messages []*chain.Message) chain.Body {

@@ -192,7 +192,7 @@ func TestListOfTransactionsTakesEffectOnceUpToEachSendersFirstInvalidOne(t *test
 func TestEveryBlockExecutesFromItsOwnStart(t *testing.T) {
 	t.Parallel()
 	node := newPacedNode(t)
-	stop := node.Start(t)
+	node.Start(t)
 	sent := runWithdrawalLoad(t, 200, node)
 	block := callMethod[opstack.IncludedWithdrawal](t, dialNode(t, node), "rollup_getWithdrawal",
 		sent[0].TransactionHash).BlockNumber
@@ -201,9 +201,13 @@ func TestEveryBlockExecutesFromItsOwnStart(t *testing.T) {
 	span.Segment = (block - 1) % genesis.BlocksPerEpoch / genesis.BlocksPerSegment
 	_, roots := node.GetEpoch(t, span.Epoch)
 	witness := node.GetWitness(t, span.Epoch, span.Segment)
-	stop()
-	require.NoError(t, rollup.AddBlockStarts(&node.Config, node.Domain, witness))
 	witness.Nodes = nil
+	for index := range witness.Bodies {
+		_, chunk := node.GetPath(t, chain.FormatChunksPath(span.Epoch, int(span.Segment), index, index+1))
+		var err error
+		witness.Bodies[index], err = chain.DecodeBody(chunk)
+		require.NoError(t, err)
+	}
 	last := &witness.Parent
 	for span.End = 1; span.End <= len(witness.Bodies); span.End++ {
 		span.Start, span.PreRoot, span.ParentHash = span.End-1, last.ComputeOutputRoot(), last.ParentHash

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	// maxValuesPerBlock is several times the number of transactions and trie nodes that a full block can need.
-	maxValuesPerBlock = 1 << 14
-	// witnessListDepth counts the nested lists of variable length: the witness, its bodies, a body, its transactions.
-	witnessListDepth = 4
-	chunkListDepth   = 2
+	// maxValuesPerBlock exceeds the number of transactions, their fields and the trie nodes that a full block can need.
+	maxValuesPerBlock = 1 << 15
+	// chunkListDepth counts the nested lists of variable length: a body, its start, and that one's nodes.
+	chunkListDepth = 3
+	// witnessListDepth adds the witness and its bodies.
+	witnessListDepth = 2 + chunkListDepth
 )
 
 func (s *Source) decodeWitness(data []byte) (*chain.Witness, error) {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"arbiter/internal/rollup/chain"
 	"arbiter/internal/wire/redact"
 	"arbiter/internal/wire/retry"
 )
@@ -131,6 +132,7 @@ func (d *downloader) openResponse(ctx context.Context, baseURL, path string, off
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(chain.StartsHeader, "1")
 	if offset > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}

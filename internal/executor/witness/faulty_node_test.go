@@ -98,7 +98,7 @@ func openBodyOfChain(request *http.Request, ledger chain.Ledger) io.Reader {
 	witness := chain.Witness{Bodies: []chain.Body{{Transfers: chain.Transfers{}.Append(9, 0, 0)}}} // No such sender.
 	prefix, _ := witness.EncodePrefix()
 	witness.Bodies[0].Start = new(chain.BlockStart)
-	chunk, _ := witness.Bodies[0].EncodeChunk()
+	chunk, _ := rlp.EncodeToBytes(&witness.Bodies[0])
 	state, _ := chain.NewGenesisState(nil, len(ledger)/chain.AccountSize, nil, protocol.Amount{})
 	manifest := chain.Manifest{Parent: *state.GetHead(), LedgerSize: uint64(len(ledger))}
 	if strings.HasSuffix(request.URL.Path, "/1") {

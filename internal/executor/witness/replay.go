@@ -71,7 +71,7 @@ func (c *cache) buildWitness(
 		if err := chunk.readInto(buffer); err != nil {
 			return nil, err
 		}
-		body, err := chain.DecodeChunk(buffer[:chunk.size])
+		body, err := chain.DecodeBody(buffer[:chunk.size])
 		if err != nil {
 			return nil, err
 		}

@@ -37,6 +37,10 @@ import (
 // sealedHashesTimeout ends the wait for a node's segment hashes while no other node has them.
 const sealedHashesTimeout = 30 * time.Second
 
+// workerDownloadCount limits a worker's downloads of whole witnesses. 1,000 workers that start all their tasks at once
+// then stay within the connection limits of three rollup nodes.
+const workerDownloadCount = 2
+
 // Options configures a Source.
 type Options struct {
 	Domain *protocol.Domain
@@ -92,8 +96,8 @@ type Source struct {
 	cache              *cache
 	shared             sharedWitnesses
 	// urgentCount is the number of running downloads for foreground requests. No other starts while it is positive.
-	urgentCount    atomic.Int64
-	backgroundSlot *semaphore.Weighted
+	urgentCount                 atomic.Int64
+	backgroundSlot, workerSlots *semaphore.Weighted
 	// receivedSizes is indexed by placement.Source.
 	receivedSizes [placement.SourceStore + 1]atomic.Int64
 	sentSize      atomic.Int64
@@ -126,7 +130,8 @@ func NewSource(options Options) *Source {
 	s := &Source{
 		options: options, layout: layout, startTime: time.Now(), ordered: make(chan struct{}, 1),
 		downloader: &downloader{client: client, urls: options.URLs}, peerClient: newPeerClient(options.Identity),
-		backgroundSlot: semaphore.NewWeighted(1), warnings: rate.Sometimes{Interval: warningInterval},
+		backgroundSlot: semaphore.NewWeighted(1), workerSlots: semaphore.NewWeighted(workerDownloadCount),
+		warnings: rate.Sometimes{Interval: warningInterval},
 		cache: &cache{
 			layout: layout, directory: options.CacheDirectory, maxSize: options.CacheSize,
 			epochs: map[protocol.Uint64]*cachedEpoch{},
@@ -297,6 +302,12 @@ func (s *Source) downloadWitness(ctx context.Context, downloads *race) ([]byte, 
 	} else {
 		s.urgentCount.Add(1)
 		defer s.urgentCount.Add(-1)
+		if s.options.IsWorker {
+			if err := s.workerSlots.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			defer s.workerSlots.Release(1)
+		}
 	}
 	return downloads.downloadNext(ctx)
 }

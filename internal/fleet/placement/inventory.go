@@ -24,6 +24,11 @@ func (l Layout) getStripe(stripe int) Range {
 	return Range{stripe * l.SegmentCount / l.countStripes(), (stripe + 1) * l.SegmentCount / l.countStripes()}
 }
 
+// findStripe returns the stripe that contains a segment.
+func (l Layout) findStripe(segment int) int {
+	return ((segment+1)*l.countStripes() - 1) / l.SegmentCount
+}
+
 // Range is the indexes from Start up to, and excluding, End.
 type Range struct{ Start, End int }
 

@@ -67,15 +67,31 @@ func (p *Placer) listMissing(needs []need, template need, epoch protocol.Uint64,
 	return needs
 }
 
+// selectFirstSegment returns the segment from whose ledger a member derives that of a requested one. A ledger that no
+// member has comes from the start of its stripe, so that requests add nothing to what the rollup nodes send.
+func (p *Placer) selectFirstSegment(m *member, requested Segment) int {
+	ledger := Object{requested, true}
+	stored, isDerivable := m.Inventory[requested.Epoch].FindLedger(p.layout, requested.Index)
+	hasStored := stored < requested.Index
+	if isDerivable || (hasStored && requested.Index-stored <= maxGapLength) {
+		return stored
+	}
+	isHolder := func(other *member) bool { return !other.HasLocalNode && p.measureObject(other, ledger) > 0 }
+	if slices.ContainsFunc(p.sorted, isHolder) {
+		return requested.Index
+	}
+	start := p.layout.getStripe(p.layout.findStripe(requested.Index)).Start
+	if hasStored {
+		return max(start, stored)
+	}
+	return start
+}
+
 // updateNeeds sets the fields that member.isStale describes.
 func (p *Placer) updateNeeds(m *member) {
 	m.needs, m.missingCount, m.isUrgent, m.isStale = m.needs[:0], 0, !m.isPlanned, false
 	for _, requested := range m.Requests {
-		segments := Range{requested.Index, requested.Index + 1}
-		stored, _ := m.Inventory[requested.Epoch].FindLedger(p.layout, requested.Index)
-		if p.countMissing(m, Object{requested, true}) > 0 && requested.Index-stored <= maxGapLength {
-			segments.Start = stored
-		}
+		segments := Range{p.selectFirstSegment(m, requested), requested.Index + 1}
 		m.needs = p.listMissing(m.needs, need{member: m, isRequested: true}, requested.Epoch, segments)
 	}
 	requestedCount, round := len(m.needs), 0

@@ -185,6 +185,29 @@ func TestRequestedSegmentComesFromAPeerWithOneLedger(t *testing.T) {
 	s.requireOriginSize(2)
 }
 
+func TestRequestsOfAnEmptyFleetCostTheNodesNothing(t *testing.T) {
+	s := newSimulation(t, 2, 16)
+	for index, c := range s.caches {
+		c.Requests = []Segment{{2, 4*index/5 + 3*index}}
+		s.announce(c)
+	}
+	s.runUntil(s.isComplete)
+	s.requireOriginSize(2)
+	for _, c := range s.caches {
+		require.True(t, c.Inventory.IsReady(fullLayout, s.window, c.Requests[0]))
+	}
+}
+
+func TestEachSegmentIsInItsStripe(t *testing.T) {
+	for segmentCount := range 100 {
+		layout := Layout{SegmentCount: segmentCount}
+		for segment := range segmentCount {
+			stripe := layout.getStripe(layout.findStripe(segment))
+			require.True(t, stripe.Start <= segment && segment < stripe.End)
+		}
+	}
+}
+
 func TestMemberBesideANodeHoldsItsEpochsWhole(t *testing.T) {
 	s := newSimulation(t, 3, 2)
 	local := s.caches[0]

@@ -36,7 +36,7 @@ type Body struct {
 	Transactions types.Transactions
 	Transfers    Transfers
 	// Start is optional in a witness, and no part of the block. See BlockStart.
-	Start *BlockStart `rlp:"-"`
+	Start *BlockStart `rlp:"optional"`
 }
 
 // BlockStart is the users' state before one block. A span whose bodies have it needs neither Witness.Nodes nor the

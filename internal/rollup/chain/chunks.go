@@ -18,7 +18,7 @@ type Manifest struct {
 	Chunks []ChunkInfo
 }
 
-// ChunkInfo identifies the chunk of one block.
+// ChunkInfo identifies a chunk, which is the RLP of one block's Body with its Start.
 type ChunkInfo struct {
 	Hash protocol.Hash
 	Size uint64
@@ -46,24 +46,12 @@ func DecodeManifest(data []byte, blockCount int) (*Manifest, error) {
 	return manifest, nil
 }
 
-// EncodeChunk returns all that the execution of a block needs besides the ledger. The body must have its Start.
-func (b Body) EncodeChunk() ([]byte, error) {
-	return rlp.EncodeToBytes([]any{b.Transfers, b.Transactions, b.Start.AccountsRoot, b.Start.Nodes})
-}
-
-// DecodeChunk returns a body whose transfers share memory with chunk.
-func DecodeChunk(chunk []byte) (Body, error) {
-	body := Body{Start: new(BlockStart)}
-	err := decodeFields(chunk, &body.Transfers, &body.Transactions, &body.Start.AccountsRoot, &body.Start.Nodes)
-	if err != nil {
-		return Body{}, fmt.Errorf("malformed chunk: %w", err)
-	}
-	return body, nil
-}
-
 // ApplyChunk applies a block's transfers without decoding the rest of its chunk.
 func (l Ledger) ApplyChunk(chunk []byte) error {
 	content, _, err := rlp.SplitList(chunk)
+	if err == nil {
+		_, content, err = rlp.SplitList(content)
+	}
 	if err == nil {
 		content, _, err = rlp.SplitString(content)
 	}

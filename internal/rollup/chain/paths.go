@@ -25,6 +25,9 @@ type Availability struct {
 	WitnessSize protocol.Uint64 `json:"witnessSize"`
 }
 
+// StartsHeader in the request for a witness permits bodies with their Start, which earlier releases cannot decode.
+const StartsHeader = "Arbiter-Block-Starts"
+
 // FormatWitnessPath returns the path of a complete witness.
 func FormatWitnessPath(epoch, segment protocol.Uint64) string {
 	return fmt.Sprintf("/v1/witnesses/%d/%d", epoch, segment)

@@ -78,13 +78,23 @@ func decodeBodies(list []byte) ([]Body, error) {
 	}
 	var bodies []Body
 	for _, element := range elements {
-		var body Body
-		if err := decodeFields(element, &body.Transactions, &body.Transfers); err != nil {
+		body, err := DecodeBody(element)
+		if err != nil {
 			return nil, err
 		}
 		bodies = append(bodies, body)
 	}
 	return bodies, nil
+}
+
+// DecodeBody returns a body whose transfers share memory with its RLP.
+func DecodeBody(data []byte) (body Body, _ error) {
+	fields := []any{&body.Transactions, &body.Transfers}
+	if elements, _ := rlp.SplitListValues(data); len(elements) > len(fields) {
+		fields = append(fields, &body.Start)
+	}
+	err := decodeFields(data, fields...)
+	return body, err
 }
 
 // HashInputs returns the leaf of the epoch's inputs tree for Bodies, as the segment that ends at lastBlock.
