@@ -72,3 +72,5 @@ the third and 0.8 s for the fourth. I also timed each commit on 8 cores at a loa
 
 The receiver's single stream is now the limit, at about 520 MB/s. Rebuilding the tree during the download would save 0.27 s, but its
 records come after the bodies in key order. Sending segment files as they are needs a second format, and would also send dead bodies.
+
+[catch-up.md](catch-up.md) describes the transfer that replaced this one.

@@ -102,6 +102,8 @@ type testNode struct {
 	disk     *faultfs.FS
 	// wrapDisk, if set, returns the file system of the next start.
 	wrapDisk func(vfs.FS) vfs.FS
+	// editHandlers, if set, changes the handlers of the next start.
+	editHandlers func(*peerapi.Handlers)
 	// checksCallers makes the server of the next start apply CheckCertificate.
 	checksCallers bool
 	// reportsEarlierRelease makes the node's status deny that it answers probes.
@@ -199,6 +201,9 @@ func (n *testNode) start() {
 		status, err := n.service.answerPing(name, caller)
 		status.AnswersProbes = status.AnswersProbes && !n.reportsEarlierRelease.Load()
 		return status, err
+	}
+	if n.editHandlers != nil {
+		n.editHandlers(&handlers)
 	}
 	peerapi.Register(server, pki.RoleReplica, handlers)
 	listener := n.socket.Listen()

@@ -99,9 +99,9 @@ type Options struct {
 	CanFollow func(leaderID uint64) bool
 	// UpdateRevocations, if set, makes GetRevokedCertificates current before the source of a snapshot is dialed.
 	UpdateRevocations func(context.Context)
-	// GuardSnapshot, if set, returns the snapshot to install in place of a peer's. Its Pairs may call storage.Abort to
-	// refuse it. No Store of the directory is open during the call.
-	GuardSnapshot func(context.Context, *storage.Directory, storage.Snapshot) storage.Snapshot
+	// CheckSnapshot, if set, can refuse a peer's snapshot that has been downloaded. It runs under storage.Catch, while no
+	// Store of the directory is open.
+	CheckSnapshot func(context.Context, *storage.Directory, storage.Snapshot) error
 	// OnReconnect, if set, is called when the host replaces its connections to a silent or revoked peer.
 	OnReconnect func(name string)
 	// CreateVoterProof, if set, returns evidence that this member is among the voters of members.
@@ -248,7 +248,7 @@ func (h *Host) GetPeerHandlers() peerapi.Handlers {
 	s := h.service
 	return peerapi.Handlers{
 		AnswerPing: s.answerPing, AcceptStream: s.acceptStream, SendSnapshot: s.sendSnapshot,
-		FindRollback: s.findCallerRollback,
+		SendPatch: s.sendPatch, FindRollback: s.findCallerRollback,
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 // Incarnation is one boot: the time from opening a trusted store until a failure or the end of the process.
-// Its goroutines are the Raft loop, the log writer, the applier and two that maintain the data directory.
+// Its goroutines are the Raft loop, the log writer, the applier and three that maintain the data directory.
 // Its fields do not change once the supervisor has exposed it, and each is safe for concurrent use.
 type Incarnation struct {
 	dependencies *dependencies
@@ -34,6 +34,8 @@ type Incarnation struct {
 	view     *leaderView
 	// initialCommitIndex is the commit index that was on disk at the start.
 	initialCommitIndex uint64
+	// reportedRollback is the first credible report of a witness, which can arrive after the incarnation's end.
+	reportedRollback atomic.Pointer[error]
 	// hasConsultedWitnesses is set once the member may exchange Raft messages.
 	hasConsultedWitnesses atomic.Bool
 	// rollbackReporters holds the name of each non-voting replica whose report of a rollback has been logged.
@@ -110,6 +112,7 @@ func (n *Incarnation) run(raftLoop *loop, marker *storage.SyncMarker) error {
 		writer.run,
 		n.applier.run,
 		n.saveProgress,
+		n.discardStaging,
 		func(ctx context.Context) error { return n.store.Maintain(ctx, n.dependencies.options.Retention) },
 	} {
 		group.Go(func() { n.end(run(n.ctx)) })
@@ -161,6 +164,7 @@ func (n *Incarnation) checkHandshakeResponse(name string, response peerapi.Hands
 	}
 	err := fmt.Errorf("%w: %s %.200s", errRolledBack, name, response.Rollback)
 	if !d.isNonVoting(membership.ComputeID(name)) || n.isRollbackProven(response.Evidence) {
+		n.reportedRollback.CompareAndSwap(nil, &err)
 		n.end(err)
 	} else if _, isLogged := n.rollbackReporters.LoadOrStore(name, struct{}{}); !isLogged {
 		d.options.Logger.Error("ignoring a non-voting replica's report of a rollback", "report", err)

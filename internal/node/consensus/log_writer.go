@@ -31,7 +31,7 @@ func (w *logWriter) writeBatch(messages []*raftpb.Message) error {
 		state := w.log.HardState()
 		if snapshot := message.GetSnapshot(); snapshot != nil {
 			index := snapshot.GetMetadata().GetIndex()
-			return &laggingError{leaderID: w.view.leaderID.Load(), snapshotIndex: index, hardState: state}
+			return &laggingError{sourceID: w.view.leaderID.Load(), compactedIndex: index}
 		}
 		if message.GetTerm() != 0 {
 			state = raftlog.HardState{Term: message.GetTerm(), Vote: message.GetVote(), Commit: message.GetCommit()}

@@ -56,6 +56,8 @@ func (s *peerService) getStatus() peerapi.Status {
 	}
 	applied := current.applier.getState()
 	status.Position = applied.Position
+	firstIndex, _ := current.store.Log.FirstIndex()
+	status.CompactedIndex = firstIndex - 1
 	status.ClusterID = applied.Members.ClusterID
 	status.Majority = applied.Members.GetMajority()
 	status.Boot = current.router.sender.Handshake.Start.Boot
@@ -230,17 +232,32 @@ func (s *peerService) receiveMessages(
 	}
 }
 
-func (s *peerService) sendSnapshot(
-	ctx context.Context, name string, request peerapi.SnapshotRequest, output io.Writer,
+func (s *peerService) sendPatch(
+	ctx context.Context, name string, request peerapi.SnapshotRequest, stream io.ReadWriteCloser,
 ) error {
-	current, err := s.supervisor.getIncarnation()
+	current, err := s.getSnapshotSource(name, request)
 	if err != nil {
 		return err
 	}
-	if err := s.dependencies.checkPeerVersion(name, request.MaxRuleVersion); err != nil {
+	return current.exportPatch(ctx, request, stream)
+}
+
+func (s *peerService) sendSnapshot(
+	ctx context.Context, name string, request peerapi.SnapshotRequest, output io.Writer,
+) error {
+	current, err := s.getSnapshotSource(name, request)
+	if err != nil {
 		return err
 	}
 	return current.ExportSnapshot(ctx, request, output)
+}
+
+func (s *peerService) getSnapshotSource(name string, request peerapi.SnapshotRequest) (*Incarnation, error) {
+	current, err := s.supervisor.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	return current, s.dependencies.checkPeerVersion(name, request.MaxRuleVersion)
 }
 
 // checkPeerVersion refuses a peer whose release lacks the rule version in force.

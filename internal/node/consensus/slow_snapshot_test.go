@@ -43,12 +43,10 @@ func prepareSlowSnapshot(
 	for _, n := range []*testNode{leader, other} {
 		leader.commitUntilCompacted(n, missingIndex)
 	}
-	lagging.settings.GuardSnapshot = func(
-		ctx context.Context, _ *storage.Directory, snapshot storage.Snapshot,
-	) storage.Snapshot {
+	lagging.settings.CheckSnapshot = func(ctx context.Context, _ *storage.Directory, _ storage.Snapshot) error {
 		snapshotCount.Add(1)
 		service.Sleep(ctx, installDuration)
-		return snapshot
+		return nil
 	}
 	return leader, other, lagging
 }

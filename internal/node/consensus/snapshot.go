@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/node/storage/raftlog"
 )
 
 // The time for which the source of a snapshot may send nothing doubles whenever it has been exceeded.
@@ -26,6 +28,31 @@ var (
 
 // ExportSnapshot writes the whole state to output.
 func (n *Incarnation) ExportSnapshot(ctx context.Context, request peerapi.SnapshotRequest, output io.Writer) error {
+	return n.runExport(ctx, request, output, func(timed io.Writer) error {
+		return n.store.Export(timed, n.dependencies.options.GenesisHash)
+	})
+}
+
+// exportPatch sends the pairs that the other end of stream lacks.
+func (n *Incarnation) exportPatch(
+	ctx context.Context, request peerapi.SnapshotRequest, stream io.ReadWriteCloser,
+) error {
+	return n.runExport(ctx, request, stream, func(timed io.Writer) error {
+		return n.store.ServePatch(combinedStream{stream, timed, stream}, n.dependencies.options.GenesisHash)
+	})
+}
+
+// combinedStream replaces one direction of a stream.
+type combinedStream struct {
+	io.Reader
+	io.Writer
+	io.Closer
+}
+
+// runExport calls export once the state satisfies request. It gives up when export has stopped writing to output.
+func (n *Incarnation) runExport(
+	ctx context.Context, request peerapi.SnapshotRequest, output io.Writer, export func(timed io.Writer) error,
+) error {
 	if request.NeedsCommit {
 		if err := n.commitEmptyEntry(ctx); err != nil {
 			return err
@@ -45,7 +72,7 @@ func (n *Incarnation) ExportSnapshot(ctx context.Context, request peerapi.Snapsh
 	timer := time.NewTimer(maxDownloadTimeout)
 	defer timer.Stop()
 	result := make(chan error, 1)
-	go func() { result <- n.store.Export(timeoutWriter{output, timer}, n.dependencies.options.GenesisHash) }()
+	go func() { result <- export(timeoutWriter{output, timer}) }()
 	select {
 	case err := <-result:
 		return err
@@ -67,56 +94,112 @@ func (w timeoutWriter) Write(data []byte) (int, error) {
 	return w.writer.Write(data)
 }
 
-// downloadSnapshot passes install the source's snapshot. The peers keep their logs from that index on.
+// download is one attempt to stage a peer's snapshot.
+type download struct {
+	*supervisor
+	client  *peerapi.Client
+	request peerapi.SnapshotRequest
+	// reason is why the member needs the snapshot.
+	reason error
+	// timer runs while the attempt waits for the source.
+	timer *time.Timer
+}
+
+// downloadSnapshot stages the source's snapshot. The peers keep their logs from its index on.
 func (s *supervisor) downloadSnapshot(
-	ctx context.Context, source *peers.Peer, request peerapi.SnapshotRequest, install func(storage.Snapshot) error,
-) error {
-	if updateRevocations := s.dependencies.options.UpdateRevocations; updateRevocations != nil {
-		updateRevocations(ctx)
+	ctx context.Context, source *peers.Peer, request peerapi.SnapshotRequest, reason error,
+) (*storage.Staging, error) {
+	d := s.dependencies
+	if d.options.UpdateRevocations != nil {
+		d.options.UpdateRevocations(ctx)
 	}
 	client, err := source.Dial()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer client.Close()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	snapshot, err := s.openSnapshot(ctx, client, request, func() { cancel(errDownloadTimeout) })
-	if err == nil {
-		s.neededIndex.Store(snapshot.Position.Index)
-		if guardSnapshot := s.dependencies.options.GuardSnapshot; guardSnapshot != nil {
-			snapshot = guardSnapshot(ctx, s.dependencies.directory, snapshot)
-		}
-		err = install(snapshot)
+	timer := time.AfterFunc(s.downloadTimeout, func() { cancel(errDownloadTimeout) })
+	defer timer.Stop()
+	request.MaxRuleVersion = d.options.MaxRuleVersion
+	attempt := download{supervisor: s, client: client, request: request, reason: reason, timer: timer}
+	staging, err := attempt.stagePatch(ctx)
+	if peerapi.IsUnsupported(err) {
+		staging, err = attempt.stageWholeSnapshot(ctx)
 	}
 	if err == nil {
-		s.downloadTimeout = minDownloadTimeout
-		return nil
+		if err = s.checkStaging(ctx, staging); err == nil {
+			s.downloadTimeout = minDownloadTimeout
+			return staging, nil
+		}
 	}
 	s.neededIndex.Store(0)
 	if errors.Is(context.Cause(ctx), errDownloadTimeout) {
 		s.downloadTimeout = min(2*s.downloadTimeout, maxDownloadTimeout)
-		return errDownloadTimeout
+		return nil, errDownloadTimeout
 	}
-	return err
+	return nil, err
 }
 
-// openSnapshot calls onTimeout if the connection, or any later read, takes longer than the download timeout.
-func (s *supervisor) openSnapshot(
-	ctx context.Context, client *peerapi.Client, request peerapi.SnapshotRequest, onTimeout func(),
-) (storage.Snapshot, error) {
-	request.MaxRuleVersion = s.dependencies.options.MaxRuleVersion
-	timer := time.AfterFunc(s.downloadTimeout, onTimeout)
-	reader, err := client.DownloadSnapshot(ctx, request)
-	timer.Stop()
+func (d download) stagePatch(ctx context.Context) (*storage.Staging, error) {
+	stream, err := d.client.DownloadPatch(ctx, d.request)
 	if err != nil {
-		return storage.Snapshot{}, err
+		return nil, err
 	}
-	snapshot, err := storage.ReadSnapshot(timeoutReader{reader, timer, s.downloadTimeout})
+	input := timeoutReader{stream, d.timer, d.downloadTimeout}
+	header, err := d.acceptHeader(storage.ReadSnapshotHeader(input))
 	if err != nil {
-		return storage.Snapshot{}, err
+		return nil, err
 	}
-	return snapshot, s.checkOrigin(snapshot)
+	return d.dependencies.directory.StagePatch(ctx, header, combinedStream{input, stream, stream})
+}
+
+// stageWholeSnapshot is stagePatch for a source whose release sends no patches.
+func (d download) stageWholeSnapshot(ctx context.Context) (*storage.Staging, error) {
+	d.timer.Reset(d.downloadTimeout)
+	input, err := d.client.DownloadSnapshot(ctx, d.request)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := d.acceptHeader(storage.ReadSnapshot(timeoutReader{input, d.timer, d.downloadTimeout}))
+	if err != nil {
+		return nil, err
+	}
+	return d.dependencies.directory.StageSnapshot(snapshot)
+}
+
+// acceptHeader takes the results of reading a snapshot's header, and announces the download.
+func (d download) acceptHeader(snapshot storage.Snapshot, err error) (storage.Snapshot, error) {
+	if err == nil {
+		err = d.checkOrigin(snapshot)
+	}
+	if err == nil {
+		d.neededIndex.Store(snapshot.Position.Index)
+		d.reportOutage(fmt.Errorf("%w; downloading the state from a peer", d.reason))
+	}
+	return snapshot, err
+}
+
+// checkStaging applies Options.CheckSnapshot, and closes staging if that refuses it.
+func (s *supervisor) checkStaging(ctx context.Context, staging *storage.Staging) (err error) {
+	d := s.dependencies
+	if d.options.CheckSnapshot == nil {
+		return nil
+	}
+	readErr := storage.Catch(func() { err = d.options.CheckSnapshot(ctx, d.directory, staging.GetSnapshot()) })
+	if err = cmp.Or(readErr, err); err != nil {
+		return errors.Join(err, staging.Close())
+	}
+	return nil
+}
+
+func (s *supervisor) commitDownload(
+	staging *storage.Staging, state raftlog.HardState, change func(*storage.Manifest),
+) error {
+	err := staging.Commit(state, change)
+	s.hasDownloadedState = err == nil
+	return err
 }
 
 // checkOrigin refuses the state of another deployment, and of another cluster than the one this process has served.

@@ -35,6 +35,8 @@ type supervisor struct {
 	downloadTimeout time.Duration
 	// hasConsultedWitnesses is set once an incarnation of this process has consulted its witnesses and ended.
 	hasConsultedWitnesses bool
+	// hasDownloadedState is set from the commit of a download until the next incarnation starts.
+	hasDownloadedState bool
 	// hasSeenIOError is set if an I/O error has ended an incarnation since the last recoverFromIOError succeeded.
 	hasSeenIOError bool
 }
@@ -197,7 +199,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 		return errors.Join(cause, err)
 	}
 	if lagging, ok := errors.AsType[*laggingError](cause); ok {
-		return s.catchUp(ctx, lagging)
+		return s.catchUp(ctx, lagging, store.Log.HardState())
 	}
 	if errors.Is(cause, syscall.EIO) {
 		return s.recoverFromIOError(ctx, cause)

@@ -72,6 +72,12 @@ func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
 	if err != nil {
 		return
 	}
+	// If the majority has to wait for a download, that overlaps the wait for the absent witnesses.
+	if lagging := n.findSnapshotSource(); lagging != nil && !n.hasReadyMajorityOfPeers() {
+		lagging.unconsulted = n
+		n.end(lagging)
+		return
+	}
 	n.askWitnesses(ctx, earlyAnswers)
 	if ctx.Err() == nil {
 		n.hasConsultedWitnesses.Store(true)

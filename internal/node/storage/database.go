@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"arbiter/internal/platform/iomutex"
 	"arbiter/internal/platform/pebbledb"
 )
 
@@ -22,6 +23,8 @@ type database struct {
 	slots chan struct{}
 	// lastCommit is closed once every queued batch has been committed.
 	lastCommit atomic.Pointer[chan struct{}]
+	// ingestMutex is held during an ingestion.
+	ingestMutex iomutex.Mutex
 }
 
 func openDatabase(path string, options *pebble.Options, fail func(error)) (*database, error) {

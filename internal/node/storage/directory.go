@@ -103,6 +103,8 @@ type Directory struct {
 
 	// hasFailedFlush is set from a background failure of a store until a flush has succeeded again.
 	hasFailedFlush atomic.Bool
+	// hasUnusableBase is set after a failure of a staging's files, until the next staging has started empty.
+	hasUnusableBase atomic.Bool
 
 	// updateMutex is held during writes of the manifest. It precedes mutex, which is never held during I/O.
 	updateMutex iomutex.Mutex

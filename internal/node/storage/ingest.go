@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -21,6 +21,10 @@ const (
 	ingestedTableSize = 4 << 20
 	// tableBufferCount bounds the tables in memory: one is being filled while the others are written and synced.
 	tableBufferCount = 6
+	// maxTablesPerIngestion bounds the tables that a crash loses.
+	maxTablesPerIngestion = 32
+	// ingestPrefix starts the name of a table that has not been ingested.
+	ingestPrefix = "ingest-"
 )
 
 // tableBuffer is the reused memory for one table. One goroutine owns it at a time.
@@ -42,70 +46,107 @@ func (*encodedTable) Finish() error { return nil }
 
 func (*encodedTable) Abort() {}
 
-// tableLoader fills an empty database. Sorted pairs need no memtable and no compaction, so each byte is written once.
-// Only the goroutine of ingestPairs changes its fields.
+// tableLoader applies changes with ascending keys to a database. They need no memtable, so each byte is written once.
+// Each table is durable soon after it is full, so that a crash loses little. One goroutine calls its methods, under
+// Catch.
 type tableLoader struct {
-	db          *database
+	db *database
+	// pathPrefix starts the paths of the tables until they are ingested.
+	pathPrefix  string
+	tableCount  int
+	previousKey []byte
+	current     *tableBuffer
 	freeBuffers chan *tableBuffer
-	writers     *errgroup.Group
-	paths       []string
+
+	writers *errgroup.Group
+	// writersContext ends when a writer has failed.
+	writersContext context.Context //nolint:containedctx // It belongs to writers.
+	// writtenPaths holds the tables that are durable, but not yet ingested.
+	writtenPaths chan string
 }
 
-// ingestPairs durably adds the state machine's pairs. It returns ErrDamaged unless their keys are strictly ascending.
-func (d *database) ingestPairs(pairs iter.Seq2[[]byte, []byte]) error {
-	writers, writersContext := errgroup.WithContext(context.Background())
-	loader := tableLoader{db: d, freeBuffers: make(chan *tableBuffer, tableBufferCount), writers: writers}
+// newTableLoader requires that no other loader of the database has the number.
+func (d *database) newTableLoader(number int) *tableLoader {
+	l := &tableLoader{
+		db: d, pathPrefix: filepath.Join(d.path, fmt.Sprintf("%s%d-", ingestPrefix, number)),
+		freeBuffers: make(chan *tableBuffer, tableBufferCount), writtenPaths: make(chan string, maxTablesPerIngestion),
+	}
+	l.writers, l.writersContext = errgroup.WithContext(context.Background())
+	l.writers.SetLimit(maxTablesPerIngestion)
 	for range tableBufferCount {
-		batch := d.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * ingestedTableSize))
-		loader.freeBuffers <- &tableBuffer{pairs: batch}
+		l.freeBuffers <- &tableBuffer{pairs: d.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * ingestedTableSize))}
 	}
-	readErr := Catch(func() { loader.splitIntoTables(writersContext, pairs) })
-	if err := errors.Join(readErr, writers.Wait()); err != nil || len(loader.paths) == 0 {
-		return err
-	}
-	return d.pebble.Ingest(context.Background(), loader.paths)
+	l.current = <-l.freeBuffers
+	return l
 }
 
-// splitIntoTables returns early if ctx ends, which means that a writer has failed.
-func (l *tableLoader) splitIntoTables(ctx context.Context, pairs iter.Seq2[[]byte, []byte]) {
-	buffer := <-l.freeBuffers
-	var previousKey []byte
-	for key, value := range pairs {
-		if previousKey != nil && bytes.Compare(key, previousKey) <= 0 {
-			Abort(fmt.Errorf("%w: key %.64x follows key %.64x, expected ascending keys", ErrDamaged, key, previousKey))
-		}
-		previousKey = append(previousKey[:0], key...)
-		setTagged(buffer.pairs, key, tagInline, value)
-		if buffer.pairs.Len() < ingestedTableSize {
-			continue
-		}
-		l.startWriter(buffer)
-		buffer = <-l.freeBuffers
-		if ctx.Err() != nil {
-			return
-		}
+// setPair sets one of the state machine's keys.
+func (l *tableLoader) setPair(key, value []byte) {
+	l.advanceToKey(key)
+	setTagged(l.current.pairs, key, tagInline, value)
+}
+
+// deleteKey deletes one of the state machine's keys.
+func (l *tableLoader) deleteKey(key []byte) {
+	l.advanceToKey(key)
+	Abort(l.current.pairs.Delete(toStateKey(key), nil))
+}
+
+// advanceToKey aborts with ErrDamaged unless the keys are strictly ascending.
+func (l *tableLoader) advanceToKey(key []byte) {
+	if l.previousKey != nil && bytes.Compare(key, l.previousKey[1:]) <= 0 {
+		Abort(fmt.Errorf("%w: key %.64x follows key %.64x, expected ascending keys", ErrDamaged, key, l.previousKey[1:]))
 	}
-	if !buffer.pairs.Empty() {
-		l.startWriter(buffer)
+	l.previousKey = append(append(l.previousKey[:0], prefixState), key...)
+	if l.current.pairs.Len() >= ingestedTableSize {
+		l.startWriter()
+		Abort(context.Cause(l.writersContext))
 	}
 }
 
-// startWriter takes ownership of buffer, and returns it to freeBuffers empty.
-func (l *tableLoader) startWriter(buffer *tableBuffer) {
-	path := filepath.Join(l.db.path, fmt.Sprintf("ingest-%d", len(l.paths)))
-	l.paths = append(l.paths, path)
+// finish returns once every change is durable. It must be called, also after an abort, and needs no Catch.
+func (l *tableLoader) finish() error {
+	if !l.current.pairs.Empty() {
+		l.startWriter()
+	}
+	return l.writers.Wait()
+}
+
+// startWriter replaces the current buffer with an empty one.
+func (l *tableLoader) startWriter() {
+	buffer, path := l.current, l.pathPrefix+strconv.Itoa(l.tableCount)
+	l.tableCount++
 	l.writers.Go(func() error {
 		err := l.db.writeTable(path, buffer)
 		buffer.pairs.Reset()
 		l.freeBuffers <- buffer
-		return err
+		if err != nil {
+			return err
+		}
+		l.writtenPaths <- path
+		return l.ingestWrittenTables()
 	})
+	l.current = <-l.freeBuffers
+}
+
+// ingestWrittenTables lets the tables that were written during one ingestion share the syncs of the next.
+func (l *tableLoader) ingestWrittenTables() error {
+	l.db.ingestMutex.Lock()
+	defer l.db.ingestMutex.Unlock()
+	var paths []string
+	for len(l.writtenPaths) > 0 {
+		paths = append(paths, <-l.writtenPaths)
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return l.db.pebble.Ingest(context.Background(), paths)
 }
 
 func (d *database) writeTable(path string, buffer *tableBuffer) error {
 	buffer.encoded = slices.Grow(buffer.encoded[:0], buffer.pairs.Len())
-	lastLevel := len(d.options.Levels) - 1
-	table := sstable.NewWriter(&buffer.encoded, d.options.MakeWriterOptions(lastLevel, d.pebble.TableFormat()))
+	// The options of the last level would mark each deletion as obsolete, which hides it from reads.
+	table := sstable.NewWriter(&buffer.encoded, d.options.MakeWriterOptions(0, d.pebble.TableFormat()))
 	copyErr := copyPairs(table, buffer.pairs)
 	if err := errors.Join(copyErr, table.Close()); err != nil {
 		return err
@@ -115,11 +156,16 @@ func (d *database) writeTable(path string, buffer *tableBuffer) error {
 
 func copyPairs(table *sstable.Writer, pairs *pebble.Batch) error {
 	for reader := pairs.Reader(); ; {
-		_, key, value, isValid, err := reader.Next()
-		if !isValid {
+		kind, key, value, isValid, err := reader.Next()
+		switch {
+		case !isValid:
 			return err
+		case kind == pebble.InternalKeyKindDelete:
+			err = table.Delete(key)
+		default:
+			err = table.Set(key, value)
 		}
-		if err := table.Set(key, value); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,7 @@ func TestInstalledTablesSurviveAPowerLoss(t *testing.T) {
 type failingSecondTableFS struct{ vfs.FS }
 
 func (f failingSecondTableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasSuffix(name, "ingest-1") {
+	if strings.HasSuffix(name, "ingest-0-1") {
 		return nil, syscall.EIO
 	}
 	return f.FS.Create(name, category)

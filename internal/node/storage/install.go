@@ -1,15 +1,12 @@
 package storage
 
 import (
-	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"arbiter/internal/node/storage/raftlog"
 	"arbiter/internal/platform/statefile"
@@ -31,26 +28,38 @@ func (d *Directory) Initialize(name string, snapshot Snapshot) error {
 	if len(names) > 1 { // The lock file is always there.
 		return fmt.Errorf("data directory %s is not empty", d.path)
 	}
-	generation, err := d.writeGeneration(snapshot, raftlog.HardState{Term: snapshot.Position.Term})
+	staging, err := d.StageSnapshot(snapshot)
 	if err != nil {
+		return err
+	}
+	if err := staging.complete(raftlog.HardState{Term: snapshot.Position.Term}); err != nil {
 		return err
 	}
 	d.updateMutex.Lock()
 	defer d.updateMutex.Unlock()
-	return d.saveManifest(Manifest{GenesisHash: snapshot.GenesisHash, Name: name, Generation: generation})
+	return d.saveManifest(Manifest{GenesisHash: snapshot.GenesisHash, Name: name, Generation: staging.name})
 }
 
-// Install atomically replaces the state with a snapshot, empties the log and applies change to the manifest.
-// The previous content stays until the new one is durable. No Store may be open.
+// Install is StageSnapshot and Staging.Commit.
 func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change func(*Manifest)) error {
-	generation, err := d.writeGeneration(snapshot, state)
+	staging, err := d.StageSnapshot(snapshot)
 	if err != nil {
 		return err
 	}
+	return staging.Commit(state, change)
+}
+
+// Commit closes s, atomically makes it the directory's state with an empty log, and applies change to the manifest.
+// The previous content stays until the new one is durable. No Store may be open.
+func (s *Staging) Commit(state raftlog.HardState, change func(*Manifest)) error {
+	if err := s.complete(state); err != nil {
+		return err
+	}
+	d := s.directory
 	previous := d.Manifest()
 	if err := d.Update(func(manifest *Manifest) {
-		manifest.GenesisHash = snapshot.GenesisHash
-		manifest.Generation = generation
+		manifest.GenesisHash = s.snapshot.GenesisHash
+		manifest.Generation = s.name
 		manifest.UntrustedReason = ""
 		manifest.HashMismatches = nil
 		// An earlier release records a divergence only by its wall-clock time.
@@ -93,45 +102,6 @@ func (d *Directory) Clear() error {
 	return statefile.SyncDirectory(d.fs, d.path) // The next Install deletes the generation.
 }
 
-func (d *Directory) writeGeneration(snapshot Snapshot, state raftlog.HardState) (string, error) {
-	name := generationPrefix + rand.Text()
-	path := filepath.Join(d.path, name)
-	state.Commit = snapshot.Position.Index
-	if err := d.fillGeneration(path, snapshot, state); err != nil {
-		return "", errors.Join(err, d.fs.RemoveAll(path))
-	}
-	return name, nil
-}
-
-func (d *Directory) fillGeneration(path string, snapshot Snapshot, state raftlog.HardState) error {
-	if err := d.removeUnusedGenerations(); err != nil {
-		return err
-	}
-	if err := d.fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	partialPath := filepath.Join(path, partialName)
-	if err := statefile.WriteSyncedFile(d.fs, partialPath, nil); err != nil {
-		return err
-	}
-	logPath := filepath.Join(path, logDirectoryName)
-	if err := raftlog.Create(d.fs, logPath, snapshot.Position.Index, snapshot.Position.Term, state); err != nil {
-		return err
-	}
-	if err := d.writeState(filepath.Join(path, stateDirectoryName), snapshot); err != nil {
-		return err
-	}
-	if err := d.fs.Remove(partialPath); err != nil {
-		return err
-	}
-	for _, parent := range []string{path, d.path, filepath.Dir(d.path)} {
-		if err := statefile.SyncDirectory(d.fs, parent); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // removeUnusedGenerations deletes what crashes have left. Without a manifest it keeps every complete generation,
 // because one of them can be the previous content.
 func (d *Directory) removeUnusedGenerations() error {
@@ -141,32 +111,20 @@ func (d *Directory) removeUnusedGenerations() error {
 	if current := d.Manifest().Generation; current != "" {
 		return d.removeOthers(generationPrefix, current)
 	}
-	names, err := d.fs.List(d.path)
+	names, err := d.listPartialGenerations()
 	for _, name := range names {
-		path := filepath.Join(d.path, name)
-		_, statErr := d.fs.Stat(filepath.Join(path, partialName))
-		if statErr == nil && strings.HasPrefix(name, generationPrefix) {
-			err = errors.Join(err, d.fs.RemoveAll(path))
-		}
+		err = errors.Join(err, d.fs.RemoveAll(filepath.Join(d.path, name)))
 	}
 	return err
 }
 
-func (d *Directory) writeState(path string, snapshot Snapshot) error {
-	failureContext, fail := context.WithCancelCause(context.Background())
-	defer fail(nil)
-	db, err := openDatabase(path, newPebbleOptions(d.fs, fail), fail)
-	if err != nil {
-		return err
-	}
-	err = Catch(func() {
-		Abort(db.ingestPairs(snapshot.Pairs))
-		batch := db.pebble.NewBatch()
-		defer batch.Close()
-		setPosition(batch, snapshot.Position)
-		Abort(batch.Set(clusterKey, snapshot.Cluster, nil))
-		Abort(batch.Commit(pebble.NoSync))
-		Abort(flushDatabase(failureContext, db.pebble))
-	})
-	return errors.Join(err, db.pebble.Close())
+func (d *Directory) listPartialGenerations() ([]string, error) {
+	names, err := d.fs.List(d.path)
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, statErr := d.fs.Stat(filepath.Join(d.path, name, partialName))
+		return statErr != nil || !strings.HasPrefix(name, generationPrefix)
+	}), err
 }
+
+// DiscardStaging deletes what an interrupted StagePatch has kept. No Staging may be open.
+func (d *Directory) DiscardStaging() error { return d.removeUnusedGenerations() }

@@ -70,7 +70,7 @@ func TestParallelReadsOfADamagedBodyFailTheStore(t *testing.T) {
 func TestExportHasTheSameBytesForAnyNumberOfChunks(t *testing.T) {
 	f := newFixture(t)
 	var pairs []byte
-	for number := range byte(4*exportChunkCount + 2) {
+	for number := range byte(4*chunkCount + 2) {
 		data := bytes.Repeat([]byte{number}, snapshotBufferSize/2)
 		position := f.commit(data, func(state *State) { state.SetBodyAt([]byte{number}, data[1:], 1) })
 		pairs = record.Append(pairs, []byte{1, number}, data[1:])

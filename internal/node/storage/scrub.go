@@ -98,7 +98,7 @@ func (d *database) verifyTables(ctx context.Context, concurrency int, maxSize ui
 		if size > maxSize || ctx.Err() != nil {
 			break
 		}
-		path := filepath.Join(d.path, table.BackingSSTNum.String()+".sst")
+		path := filepath.Join(d.path, table.BackingSSTNum.String()+tableSuffix)
 		verifiers.Go(func() error {
 			// A compaction can have replaced the table.
 			if err := verifyTable(d.options, path); err != nil && !errors.Is(err, os.ErrNotExist) {

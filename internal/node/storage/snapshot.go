@@ -31,20 +31,26 @@ type Snapshot struct {
 }
 
 // ReadSnapshot reads the header. Pairs reads the rest, and aborts with ErrDamaged if that is altered or incomplete.
-func ReadSnapshot(input io.Reader) (snapshot Snapshot, err error) {
+func ReadSnapshot(input io.Reader) (Snapshot, error) {
 	buffered := bufio.NewReaderSize(input, snapshotBufferSize)
+	snapshot, err := ReadSnapshotHeader(buffered)
+	snapshot.Pairs = func(yield func(key, value []byte) bool) { readPairs(buffered, yield) }
+	return snapshot, err
+}
+
+// ReadSnapshotHeader reads nothing beyond the header, and leaves Pairs nil.
+func ReadSnapshotHeader(input io.Reader) (snapshot Snapshot, err error) {
 	magic := make([]byte, len(snapshotMagic))
-	if _, err := io.ReadFull(buffered, magic); err != nil {
+	if _, err := io.ReadFull(input, magic); err != nil {
 		return Snapshot{}, record.ClassifyReadError(err)
 	}
 	if string(magic) != snapshotMagic {
 		return Snapshot{}, fmt.Errorf("%w: not an arbiter snapshot", ErrDamaged)
 	}
-	header, err := record.Read(buffered)
+	header, err := record.Read(input)
 	if err != nil {
 		return Snapshot{}, err
 	}
-	snapshot.Pairs = func(yield func(key, value []byte) bool) { readPairs(buffered, yield) }
 	err = decodeVersioned(header, FormatVersion, &snapshot)
 	return snapshot, err
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const tableSuffix = ".sst"
+
 // tableBufferSize is the size of one write to a table. Pebble itself makes a system call for every 4 KiB.
 const tableBufferSize = 128 << 10
 
@@ -18,7 +20,7 @@ func (f tableBufferingFS) Unwrap() vfs.FS { return f.FS }
 
 func (f tableBufferingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !strings.HasSuffix(name, tableSuffix) {
 		return file, err
 	}
 	return &bufferedTable{File: file, buffer: bufio.NewWriterSize(file, tableBufferSize)}, nil

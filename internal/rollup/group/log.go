@@ -132,7 +132,7 @@ func Open(options Options) (*Log, error) {
 		OnReconnect:            l.links.closeConnections,
 		CanFollow:              l.canFollow,
 		UpdateRevocations:      l.updateRevocations,
-		GuardSnapshot:          l.guardSnapshot,
+		CheckSnapshot:          l.checkSnapshot,
 		CheckNonVoterEntry:     func([]byte) (int, error) { return 0, errNotSequencer },
 	})
 	return l, err

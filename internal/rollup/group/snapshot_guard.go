@@ -67,27 +67,23 @@ func readCommittedInputs(directory *storage.Directory) (committed committedInput
 	return committed, errors.Join(err, store.Close())
 }
 
-// checkPairs yields pairs, and then calls refuse unless they have the committed blocks.
-func (c committedInputs) checkPairs(pairs iter.Seq2[[]byte, []byte], refuse func(error)) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		digest := sha256.New()
-		head := new(grouppb.Batch)
-		endKey := makeInputsKey(c.lastBlock + 1)
-		for key, value := range pairs {
-			if bytes.Compare(key, endKey) < 0 {
-				hashPair(digest, key, value)
-			} else if bytes.Equal(key, []byte{prefixHead}) {
-				storage.Abort(proto.Unmarshal(value, head))
-			}
-			if !yield(key, value) {
-				return
-			}
-		}
-		if head.GetLastBlock() < c.lastBlock || !bytes.Equal(digest.Sum(nil), c.digest) {
-			refuse(fmt.Errorf("%w: the snapshot contradicts the %d blocks that this node has committed; "+
-				"to follow it, archive data_dir and start with an empty one", ErrChainMismatch, c.lastBlock))
+// checkPairs returns an error unless pairs have the committed blocks.
+func (c committedInputs) checkPairs(pairs iter.Seq2[[]byte, []byte]) error {
+	digest := sha256.New()
+	head := new(grouppb.Batch)
+	endKey := makeInputsKey(c.lastBlock + 1)
+	for key, value := range pairs {
+		if bytes.Compare(key, endKey) < 0 {
+			hashPair(digest, key, value)
+		} else if bytes.Equal(key, []byte{prefixHead}) {
+			storage.Abort(proto.Unmarshal(value, head))
 		}
 	}
+	if head.GetLastBlock() < c.lastBlock || !bytes.Equal(digest.Sum(nil), c.digest) {
+		return fmt.Errorf("%w: the snapshot contradicts the %d blocks that this node has committed; "+
+			"to follow it, archive data_dir and start with an empty one", ErrChainMismatch, c.lastBlock)
+	}
+	return nil
 }
 
 // updateRevocations is consensus.Options.UpdateRevocations. An empty node has stored none. After a failure the stored
@@ -100,24 +96,22 @@ func (l *Log) updateRevocations(ctx context.Context) {
 	}
 }
 
-// guardSnapshot is consensus.Options.GuardSnapshot. It keeps one peer from replacing committed blocks. A node that
+// checkSnapshot is consensus.Options.CheckSnapshot. It keeps one peer from replacing committed blocks. A node that
 // takes part in a promotion has discarded its log, and one that missed it accepts the log that a majority runs.
-func (l *Log) guardSnapshot(
-	ctx context.Context, directory *storage.Directory, snapshot storage.Snapshot,
-) storage.Snapshot {
+func (l *Log) checkSnapshot(ctx context.Context, directory *storage.Directory, snapshot storage.Snapshot) error {
 	if !hasLog(directory) {
-		return snapshot
+		return nil
 	}
 	committed, err := readCommittedInputs(directory)
 	if err != nil || l.isPromotedLog(ctx, committed, snapshot) {
-		return snapshot // An unreadable log shows no block.
+		return nil // An unreadable log shows no block.
 	}
-	snapshot.Pairs = committed.checkPairs(snapshot.Pairs, func(refusal error) {
+	refusal := committed.checkPairs(snapshot.Pairs)
+	if refusal != nil {
 		l.refusal.Store(&refusal)
 		service.Sleep(ctx, refusedSnapshotDelay)
-		storage.Abort(refusal)
-	})
-	return snapshot
+	}
+	return refusal
 }
 
 // isPromotedLog reports whether the snapshot is of another log, which a majority of the committed members runs.

@@ -8,7 +8,9 @@ import (
 	"io"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
 
 	"arbiter/internal/node/consensus/peerapi/peerpb"
 	"arbiter/internal/platform/transport"
@@ -65,11 +67,27 @@ func (c *Client) OpenRaftStream(ctx context.Context, request HandshakeRequest) (
 	return RaftStream{stream: stream}, decodeHandshakeResponse(answer), err
 }
 
+// DownloadPatch returns the stream for storage.Directory.StagePatch, which ends with ctx. If the peer's release has only
+// DownloadSnapshot, the first read fails with an error for which IsUnsupported is true.
+func (c *Client) DownloadPatch(ctx context.Context, request SnapshotRequest) (io.ReadWriteCloser, error) {
+	stream, err := c.stub.DownloadPatch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// After io.EOF, the first read reports why the server ended the stream.
+	err = stream.Send(&peerpb.PatchFrame{Request: encodeSnapshotRequest(request)})
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return newPacedStream(stream), nil
+}
+
+// IsUnsupported reports whether err means that the peer's release lacks the method.
+func IsUnsupported(err error) bool { return status.Code(err) == codes.Unimplemented }
+
 // DownloadSnapshot returns the encoded snapshot, which is readable until ctx ends.
 func (c *Client) DownloadSnapshot(ctx context.Context, request SnapshotRequest) (io.Reader, error) {
-	stream, err := c.stub.DownloadSnapshot(ctx, &peerpb.SnapshotRequest{
-		NeedsCommit: request.NeedsCommit, MinIndex: request.MinIndex, MaxRuleVersion: uint64(request.MaxRuleVersion),
-	})
+	stream, err := c.stub.DownloadSnapshot(ctx, encodeSnapshotRequest(request))
 	if err != nil {
 		return nil, err
 	}

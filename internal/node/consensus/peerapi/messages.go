@@ -24,6 +24,7 @@ type Status struct {
 	RunningSync         time.Duration
 	AnswersProbes       bool
 	NeededIndex         uint64
+	CompactedIndex      uint64
 	ProgressMAC         protocol.Hash
 	RevokedCertificates []protocol.Hash
 	Majority            int
@@ -59,7 +60,7 @@ type HandshakeResponse struct {
 	Evidence       storage.Evidence
 }
 
-// SnapshotRequest asks for the whole state.
+// SnapshotRequest asks for a snapshot of the state.
 type SnapshotRequest struct {
 	NeedsCommit    bool
 	MinIndex       uint64
@@ -115,7 +116,8 @@ func encodeStatus(s Status) *peerpb.Status {
 		Ready: s.IsReady, Compared: encodePosition(s.Compared),
 		MaxRuleVersion: uint64(s.MaxRuleVersion), GovernorsHash: s.GovernorsHash[:],
 		LastSyncNs: int64(s.LastSync), RunningSyncNs: int64(s.RunningSync), NeededIndex: s.NeededIndex,
-		ProgressMac: s.ProgressMAC[:], RevokedCertificates: revoked,
+		CompactedIndex: s.CompactedIndex,
+		ProgressMac:    s.ProgressMAC[:], RevokedCertificates: revoked,
 		Majority: uint32(s.Majority), PeerAddresses: s.PeerAddresses, VoterProof: s.VoterProof,
 		Padding: make([]byte, s.PaddingSize), AnswersProbes: s.AnswersProbes,
 	}
@@ -132,7 +134,8 @@ func decodeStatus(s *peerpb.Status) Status {
 		Address: s.GetAddress(), IsReady: s.GetReady(), Compared: decodePosition(s.GetCompared()),
 		MaxRuleVersion: MaxRuleVersion(s.GetMaxRuleVersion()), GovernorsHash: decodeHash(s.GetGovernorsHash()),
 		LastSync: time.Duration(s.GetLastSyncNs()), RunningSync: time.Duration(s.GetRunningSyncNs()),
-		NeededIndex: s.GetNeededIndex(), ProgressMAC: decodeHash(s.GetProgressMac()), RevokedCertificates: revoked,
+		CompactedIndex: s.GetCompactedIndex(),
+		NeededIndex:    s.GetNeededIndex(), ProgressMAC: decodeHash(s.GetProgressMac()), RevokedCertificates: revoked,
 		Majority: int(s.GetMajority()), PeerAddresses: s.GetPeerAddresses(), VoterProof: s.GetVoterProof(),
 		AnswersProbes: s.GetAnswersProbes(),
 	}
@@ -168,6 +171,16 @@ func decodeHandshakeResponse(h *peerpb.HandshakeResponse) HandshakeResponse {
 		Rollback: h.GetRollback(), MaxRuleVersion: MaxRuleVersion(h.GetMaxRuleVersion()),
 		Evidence: storage.Evidence{Progress: progress, MAC: decodeHash(e.GetMac())},
 	}
+}
+
+func encodeSnapshotRequest(r SnapshotRequest) *peerpb.SnapshotRequest {
+	return &peerpb.SnapshotRequest{
+		NeedsCommit: r.NeedsCommit, MinIndex: r.MinIndex, MaxRuleVersion: uint64(r.MaxRuleVersion),
+	}
+}
+
+func decodeSnapshotRequest(r *peerpb.SnapshotRequest) SnapshotRequest {
+	return SnapshotRequest{r.GetNeedsCommit(), r.GetMinIndex(), MaxRuleVersion(r.GetMaxRuleVersion())}
 }
 
 func encodeRoots(roots []SignedRoot) *peerpb.Roots {

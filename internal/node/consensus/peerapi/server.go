@@ -17,6 +17,7 @@ type Handlers struct {
 	// AcceptStream returns the answer, and the function that consumes the stream unless the answer is a rollback.
 	AcceptStream  func(caller string, request HandshakeRequest) (HandshakeResponse, func(RaftStream) error, error)
 	SendSnapshot  func(ctx context.Context, caller string, request SnapshotRequest, output io.Writer) error
+	SendPatch     func(ctx context.Context, caller string, request SnapshotRequest, stream io.ReadWriteCloser) error
 	SignRoots     func(ctx context.Context, caller string, keys []RootKey) ([]SignedRoot, error)
 	AddSignatures func(caller string, roots []SignedRoot)
 	SignStatement func(ctx context.Context, topic string, payload []byte) (protocol.Signature, error)
@@ -78,13 +79,20 @@ func (s server) reportRollback(stream transport.Stream) {
 	}
 }
 
+func (s server) DownloadPatch(stream peerpb.Peer_DownloadPatchServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	ctx, paced := stream.Context(), newPacedStream(stream)
+	defer paced.Close()
+	return s.handlers.SendPatch(ctx, getCaller(ctx), decodeSnapshotRequest(first.GetRequest()), paced)
+}
+
 func (s server) DownloadSnapshot(request *peerpb.SnapshotRequest, stream peerpb.Peer_DownloadSnapshotServer) error {
 	ctx := stream.Context()
-	decoded := SnapshotRequest{
-		request.GetNeedsCommit(), request.GetMinIndex(), MaxRuleVersion(request.GetMaxRuleVersion()),
-	}
 	// A byte stream's messages have the encoding of SnapshotChunk.
-	return s.handlers.SendSnapshot(ctx, getCaller(ctx), decoded, transport.NewByteStream(stream))
+	return s.handlers.SendSnapshot(ctx, getCaller(ctx), decodeSnapshotRequest(request), transport.NewByteStream(stream))
 }
 
 type signingServer struct{ server }

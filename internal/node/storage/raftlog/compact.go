@@ -53,11 +53,17 @@ func (l *Log) ListCompactedSegments() ([]uint64, error) {
 	if err := l.boundsFile.SyncData(); err != nil {
 		return nil, err
 	}
+	numbers, err := l.listSegments()
+	return slices.DeleteFunc(numbers, func(number uint64) bool { return number >= firstSegment }), err
+}
+
+// listSegments returns the numbers of the segment files in ascending order.
+func (l *Log) listSegments() ([]uint64, error) {
 	names, err := l.fs.List(l.path)
 	var numbers []uint64
 	for _, name := range names {
 		var number uint64
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err == nil && number < firstSegment {
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err == nil {
 			numbers = append(numbers, number)
 		}
 	}

@@ -18,8 +18,10 @@ import (
 
 const (
 	// SegmentSize is the size at which the next segment is started.
-	SegmentSize       = 16 << 20
-	segmentNameFormat = "%012d.segment"
+	SegmentSize = 16 << 20
+	// SegmentSuffix ends the name of each segment.
+	SegmentSuffix     = ".segment"
+	segmentNameFormat = "%012d" + SegmentSuffix
 	boundsName        = "bounds"
 	entryCacheSize    = 32 << 20
 )

@@ -14,15 +14,24 @@ import (
 	"arbiter/internal/node/storage/record"
 )
 
-// Create writes an empty log that continues after the entry with baseIndex and baseTerm.
+// Create writes an empty log that continues after the entry with baseIndex and baseTerm. Segments that are already
+// at path count as compacted.
 func Create(fs vfs.FS, path string, baseIndex, baseTerm uint64, state HardState) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
 	l := &Log{fs: fs, path: path, hardState: state}
-	l.bounds = logBounds{firstSegment: 1, baseIndex: baseIndex, baseTerm: baseTerm}
+	numbers, err := l.listSegments()
+	if err != nil {
+		return err
+	}
+	l.activeNumber = slices.Max(append(numbers, 0))
+	l.bounds = logBounds{firstSegment: l.activeNumber + 1, baseIndex: baseIndex, baseTerm: baseTerm}
 	return errors.Join(l.startAppending(), l.Close())
 }
+
+// OpenSegments returns a log on which only ReadExtent and Close may be called. It needs no other file at path.
+func OpenSegments(fs vfs.FS, path string) *Log { return &Log{fs: fs, path: path} }
 
 // Open replays the segments. It tolerates a torn tail only after the size that is known to have been synced.
 func Open(fs vfs.FS, path string) (*Log, error) {

@@ -31,11 +31,18 @@ func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnol
 
 // Append appends one record whose payload is the concatenation of parts.
 func Append(buffer []byte, parts ...[]byte) []byte {
+	return AppendWith(buffer, func(extended []byte) []byte {
+		for _, part := range parts {
+			extended = append(extended, part...)
+		}
+		return extended
+	})
+}
+
+// AppendWith appends one record whose payload appendPayload appends.
+func AppendWith(buffer []byte, appendPayload func([]byte) []byte) []byte {
 	start := len(buffer)
-	buffer = append(buffer, make([]byte, HeaderSize)...)
-	for _, part := range parts {
-		buffer = append(buffer, part...)
-	}
+	buffer = appendPayload(append(buffer, make([]byte, HeaderSize)...))
 	record := buffer[start:]
 	binary.BigEndian.PutUint32(record[checksumSize:], uint32(len(record)-HeaderSize))
 	binary.BigEndian.PutUint32(record, ComputeChecksum(record[checksumSize:]))

@@ -178,8 +178,10 @@ type Status struct {
 	Padding []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
 	// The sender answers the probes by which the voters find a slow leader.
 	AnswersProbes bool `protobuf:"varint,19,opt,name=answers_probes,json=answersProbes,proto3" json:"answers_probes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender's log has only the entries after this index.
+	CompactedIndex uint64 `protobuf:"varint,20,opt,name=compacted_index,json=compactedIndex,proto3" json:"compacted_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -336,6 +338,13 @@ func (x *Status) GetAnswersProbes() bool {
 		return x.AnswersProbes
 	}
 	return false
+}
+
+func (x *Status) GetCompactedIndex() uint64 {
+	if x != nil {
+		return x.CompactedIndex
+	}
+	return 0
 }
 
 type HandshakeRequest struct {
@@ -790,6 +799,75 @@ func (x *SnapshotChunk) GetData() []byte {
 	return nil
 }
 
+type PatchFrame struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *SnapshotRequest       `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Data    []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// The numbers of frames with data that have reached the sender of this frame, and that it has read.
+	ReceivedCount uint64 `protobuf:"varint,3,opt,name=received_count,json=receivedCount,proto3" json:"received_count,omitempty"`
+	ReadCount     uint64 `protobuf:"varint,4,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PatchFrame) Reset() {
+	*x = PatchFrame{}
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PatchFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PatchFrame) ProtoMessage() {}
+
+func (x *PatchFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PatchFrame.ProtoReflect.Descriptor instead.
+func (*PatchFrame) Descriptor() ([]byte, []int) {
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PatchFrame) GetRequest() *SnapshotRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *PatchFrame) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *PatchFrame) GetReceivedCount() uint64 {
+	if x != nil {
+		return x.ReceivedCount
+	}
+	return 0
+}
+
+func (x *PatchFrame) GetReadCount() uint64 {
+	if x != nil {
+		return x.ReadCount
+	}
+	return 0
+}
+
 type Root struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -803,7 +881,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[10]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +893,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[10]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +906,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Root) GetEpoch() uint64 {
@@ -868,7 +946,7 @@ type Roots struct {
 
 func (x *Roots) Reset() {
 	*x = Roots{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[11]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +958,7 @@ func (x *Roots) String() string {
 func (*Roots) ProtoMessage() {}
 
 func (x *Roots) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[11]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +971,7 @@ func (x *Roots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roots.ProtoReflect.Descriptor instead.
 func (*Roots) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Roots) GetRoots() []*Root {
@@ -911,7 +989,7 @@ type PushRootsResponse struct {
 
 func (x *PushRootsResponse) Reset() {
 	*x = PushRootsResponse{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[12]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1001,7 @@ func (x *PushRootsResponse) String() string {
 func (*PushRootsResponse) ProtoMessage() {}
 
 func (x *PushRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[12]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1014,7 @@ func (x *PushRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRootsResponse.ProtoReflect.Descriptor instead.
 func (*PushRootsResponse) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 type Statement struct {
@@ -950,7 +1028,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[13]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1040,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[13]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1053,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Statement) GetTopic() string {
@@ -1001,7 +1079,7 @@ type SignStatementResponse struct {
 
 func (x *SignStatementResponse) Reset() {
 	*x = SignStatementResponse{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1091,7 @@ func (x *SignStatementResponse) String() string {
 func (*SignStatementResponse) ProtoMessage() {}
 
 func (x *SignStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1104,7 @@ func (x *SignStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignStatementResponse.ProtoReflect.Descriptor instead.
 func (*SignStatementResponse) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SignStatementResponse) GetSignature() []byte {
@@ -1044,7 +1122,7 @@ type GovernanceRequest struct {
 
 func (x *GovernanceRequest) Reset() {
 	*x = GovernanceRequest{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1134,7 @@ func (x *GovernanceRequest) String() string {
 func (*GovernanceRequest) ProtoMessage() {}
 
 func (x *GovernanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1147,7 @@ func (x *GovernanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GovernanceRequest.ProtoReflect.Descriptor instead.
 func (*GovernanceRequest) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 type GovernanceHistory struct {
@@ -1082,7 +1160,7 @@ type GovernanceHistory struct {
 
 func (x *GovernanceHistory) Reset() {
 	*x = GovernanceHistory{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[16]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1172,7 @@ func (x *GovernanceHistory) String() string {
 func (*GovernanceHistory) ProtoMessage() {}
 
 func (x *GovernanceHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[16]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1185,7 @@ func (x *GovernanceHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GovernanceHistory.ProtoReflect.Descriptor instead.
 func (*GovernanceHistory) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GovernanceHistory) GetActions() []byte {
@@ -1130,7 +1208,7 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x04Boot\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\x9b\x06\n" +
+	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\xc4\x06\n" +
 	"\x06Status\x123\n" +
 	"\aapplied\x18\x01 \x01(\v2\x19.arbiter.peer.v2.PositionR\aapplied\x12\x1d\n" +
 	"\n" +
@@ -1153,7 +1231,8 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\vvoter_proof\x18\x10 \x01(\fR\n" +
 	"voterProof\x12\x18\n" +
 	"\apadding\x18\x11 \x01(\fR\apadding\x12%\n" +
-	"\x0eanswers_probes\x18\x13 \x01(\bR\ranswersProbes\x1a@\n" +
+	"\x0eanswers_probes\x18\x13 \x01(\bR\ranswersProbes\x12'\n" +
+	"\x0fcompacted_index\x18\x14 \x01(\x04R\x0ecompactedIndex\x1a@\n" +
 	"\x12PeerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x12\x10\x13\"\xd3\x01\n" +
@@ -1189,7 +1268,14 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12(\n" +
 	"\x10max_rule_version\x18\x03 \x01(\x04R\x0emaxRuleVersion\"#\n" +
 	"\rSnapshotChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"i\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xa2\x01\n" +
+	"\n" +
+	"PatchFrame\x12:\n" +
+	"\arequest\x18\x01 \x01(\v2 .arbiter.peer.v2.SnapshotRequestR\arequest\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12%\n" +
+	"\x0ereceived_count\x18\x03 \x01(\x04R\rreceivedCount\x12\x1d\n" +
+	"\n" +
+	"read_count\x18\x04 \x01(\x04R\treadCount\"i\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x19\n" +
@@ -1205,11 +1291,12 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x13\n" +
 	"\x11GovernanceRequest\"-\n" +
 	"\x11GovernanceHistory\x12\x18\n" +
-	"\aactions\x18\x01 \x01(\fR\aactions2\x9e\x04\n" +
+	"\aactions\x18\x01 \x01(\fR\aactions2\xed\x04\n" +
 	"\x04Peer\x128\n" +
 	"\x04Ping\x12\x17.arbiter.peer.v2.Status\x1a\x17.arbiter.peer.v2.Status\x12P\n" +
 	"\n" +
-	"StreamRaft\x12\x1a.arbiter.peer.v2.RaftFrame\x1a\".arbiter.peer.v2.HandshakeResponse(\x010\x01\x12V\n" +
+	"StreamRaft\x12\x1a.arbiter.peer.v2.RaftFrame\x1a\".arbiter.peer.v2.HandshakeResponse(\x010\x01\x12M\n" +
+	"\rDownloadPatch\x12\x1b.arbiter.peer.v2.PatchFrame\x1a\x1b.arbiter.peer.v2.PatchFrame(\x010\x01\x12V\n" +
 	"\x10DownloadSnapshot\x12 .arbiter.peer.v2.SnapshotRequest\x1a\x1e.arbiter.peer.v2.SnapshotChunk0\x01\x12;\n" +
 	"\tSignRoots\x12\x16.arbiter.peer.v2.Roots\x1a\x16.arbiter.peer.v2.Roots\x12G\n" +
 	"\tPushRoots\x12\x16.arbiter.peer.v2.Roots\x1a\".arbiter.peer.v2.PushRootsResponse\x12S\n" +
@@ -1228,7 +1315,7 @@ func file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescData
 }
 
-var file_node_consensus_peerapi_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_node_consensus_peerapi_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_node_consensus_peerapi_peerpb_peer_proto_goTypes = []any{
 	(*Position)(nil),              // 0: arbiter.peer.v2.Position
 	(*Boot)(nil),                  // 1: arbiter.peer.v2.Boot
@@ -1240,45 +1327,49 @@ var file_node_consensus_peerapi_peerpb_peer_proto_goTypes = []any{
 	(*Entry)(nil),                 // 7: arbiter.peer.v2.Entry
 	(*SnapshotRequest)(nil),       // 8: arbiter.peer.v2.SnapshotRequest
 	(*SnapshotChunk)(nil),         // 9: arbiter.peer.v2.SnapshotChunk
-	(*Root)(nil),                  // 10: arbiter.peer.v2.Root
-	(*Roots)(nil),                 // 11: arbiter.peer.v2.Roots
-	(*PushRootsResponse)(nil),     // 12: arbiter.peer.v2.PushRootsResponse
-	(*Statement)(nil),             // 13: arbiter.peer.v2.Statement
-	(*SignStatementResponse)(nil), // 14: arbiter.peer.v2.SignStatementResponse
-	(*GovernanceRequest)(nil),     // 15: arbiter.peer.v2.GovernanceRequest
-	(*GovernanceHistory)(nil),     // 16: arbiter.peer.v2.GovernanceHistory
-	nil,                           // 17: arbiter.peer.v2.Status.PeerAddressesEntry
+	(*PatchFrame)(nil),            // 10: arbiter.peer.v2.PatchFrame
+	(*Root)(nil),                  // 11: arbiter.peer.v2.Root
+	(*Roots)(nil),                 // 12: arbiter.peer.v2.Roots
+	(*PushRootsResponse)(nil),     // 13: arbiter.peer.v2.PushRootsResponse
+	(*Statement)(nil),             // 14: arbiter.peer.v2.Statement
+	(*SignStatementResponse)(nil), // 15: arbiter.peer.v2.SignStatementResponse
+	(*GovernanceRequest)(nil),     // 16: arbiter.peer.v2.GovernanceRequest
+	(*GovernanceHistory)(nil),     // 17: arbiter.peer.v2.GovernanceHistory
+	nil,                           // 18: arbiter.peer.v2.Status.PeerAddressesEntry
 }
 var file_node_consensus_peerapi_peerpb_peer_proto_depIdxs = []int32{
 	0,  // 0: arbiter.peer.v2.Status.applied:type_name -> arbiter.peer.v2.Position
 	1,  // 1: arbiter.peer.v2.Status.boot:type_name -> arbiter.peer.v2.Boot
 	0,  // 2: arbiter.peer.v2.Status.compared:type_name -> arbiter.peer.v2.Position
-	17, // 3: arbiter.peer.v2.Status.peer_addresses:type_name -> arbiter.peer.v2.Status.PeerAddressesEntry
+	18, // 3: arbiter.peer.v2.Status.peer_addresses:type_name -> arbiter.peer.v2.Status.PeerAddressesEntry
 	1,  // 4: arbiter.peer.v2.HandshakeRequest.boot:type_name -> arbiter.peer.v2.Boot
 	5,  // 5: arbiter.peer.v2.HandshakeResponse.evidence:type_name -> arbiter.peer.v2.Progress
 	1,  // 6: arbiter.peer.v2.Progress.boot:type_name -> arbiter.peer.v2.Boot
 	3,  // 7: arbiter.peer.v2.RaftFrame.handshake:type_name -> arbiter.peer.v2.HandshakeRequest
 	7,  // 8: arbiter.peer.v2.RaftFrame.entries:type_name -> arbiter.peer.v2.Entry
-	10, // 9: arbiter.peer.v2.Roots.roots:type_name -> arbiter.peer.v2.Root
-	2,  // 10: arbiter.peer.v2.Peer.Ping:input_type -> arbiter.peer.v2.Status
-	6,  // 11: arbiter.peer.v2.Peer.StreamRaft:input_type -> arbiter.peer.v2.RaftFrame
-	8,  // 12: arbiter.peer.v2.Peer.DownloadSnapshot:input_type -> arbiter.peer.v2.SnapshotRequest
-	11, // 13: arbiter.peer.v2.Peer.SignRoots:input_type -> arbiter.peer.v2.Roots
-	11, // 14: arbiter.peer.v2.Peer.PushRoots:input_type -> arbiter.peer.v2.Roots
-	13, // 15: arbiter.peer.v2.Peer.SignStatement:input_type -> arbiter.peer.v2.Statement
-	15, // 16: arbiter.peer.v2.Peer.GetGovernance:input_type -> arbiter.peer.v2.GovernanceRequest
-	2,  // 17: arbiter.peer.v2.Peer.Ping:output_type -> arbiter.peer.v2.Status
-	4,  // 18: arbiter.peer.v2.Peer.StreamRaft:output_type -> arbiter.peer.v2.HandshakeResponse
-	9,  // 19: arbiter.peer.v2.Peer.DownloadSnapshot:output_type -> arbiter.peer.v2.SnapshotChunk
-	11, // 20: arbiter.peer.v2.Peer.SignRoots:output_type -> arbiter.peer.v2.Roots
-	12, // 21: arbiter.peer.v2.Peer.PushRoots:output_type -> arbiter.peer.v2.PushRootsResponse
-	14, // 22: arbiter.peer.v2.Peer.SignStatement:output_type -> arbiter.peer.v2.SignStatementResponse
-	16, // 23: arbiter.peer.v2.Peer.GetGovernance:output_type -> arbiter.peer.v2.GovernanceHistory
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 9: arbiter.peer.v2.PatchFrame.request:type_name -> arbiter.peer.v2.SnapshotRequest
+	11, // 10: arbiter.peer.v2.Roots.roots:type_name -> arbiter.peer.v2.Root
+	2,  // 11: arbiter.peer.v2.Peer.Ping:input_type -> arbiter.peer.v2.Status
+	6,  // 12: arbiter.peer.v2.Peer.StreamRaft:input_type -> arbiter.peer.v2.RaftFrame
+	10, // 13: arbiter.peer.v2.Peer.DownloadPatch:input_type -> arbiter.peer.v2.PatchFrame
+	8,  // 14: arbiter.peer.v2.Peer.DownloadSnapshot:input_type -> arbiter.peer.v2.SnapshotRequest
+	12, // 15: arbiter.peer.v2.Peer.SignRoots:input_type -> arbiter.peer.v2.Roots
+	12, // 16: arbiter.peer.v2.Peer.PushRoots:input_type -> arbiter.peer.v2.Roots
+	14, // 17: arbiter.peer.v2.Peer.SignStatement:input_type -> arbiter.peer.v2.Statement
+	16, // 18: arbiter.peer.v2.Peer.GetGovernance:input_type -> arbiter.peer.v2.GovernanceRequest
+	2,  // 19: arbiter.peer.v2.Peer.Ping:output_type -> arbiter.peer.v2.Status
+	4,  // 20: arbiter.peer.v2.Peer.StreamRaft:output_type -> arbiter.peer.v2.HandshakeResponse
+	10, // 21: arbiter.peer.v2.Peer.DownloadPatch:output_type -> arbiter.peer.v2.PatchFrame
+	9,  // 22: arbiter.peer.v2.Peer.DownloadSnapshot:output_type -> arbiter.peer.v2.SnapshotChunk
+	12, // 23: arbiter.peer.v2.Peer.SignRoots:output_type -> arbiter.peer.v2.Roots
+	13, // 24: arbiter.peer.v2.Peer.PushRoots:output_type -> arbiter.peer.v2.PushRootsResponse
+	15, // 25: arbiter.peer.v2.Peer.SignStatement:output_type -> arbiter.peer.v2.SignStatementResponse
+	17, // 26: arbiter.peer.v2.Peer.GetGovernance:output_type -> arbiter.peer.v2.GovernanceHistory
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_node_consensus_peerapi_peerpb_peer_proto_init() }
@@ -1292,7 +1383,7 @@ func file_node_consensus_peerapi_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_consensus_peerapi_peerpb_peer_proto_rawDesc), len(file_node_consensus_peerapi_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Peer_Ping_FullMethodName             = "/arbiter.peer.v2.Peer/Ping"
 	Peer_StreamRaft_FullMethodName       = "/arbiter.peer.v2.Peer/StreamRaft"
+	Peer_DownloadPatch_FullMethodName    = "/arbiter.peer.v2.Peer/DownloadPatch"
 	Peer_DownloadSnapshot_FullMethodName = "/arbiter.peer.v2.Peer/DownloadSnapshot"
 	Peer_SignRoots_FullMethodName        = "/arbiter.peer.v2.Peer/SignRoots"
 	Peer_PushRoots_FullMethodName        = "/arbiter.peer.v2.Peer/PushRoots"
@@ -39,7 +40,10 @@ type PeerClient interface {
 	Ping(ctx context.Context, in *Status, opts ...grpc.CallOption) (*Status, error)
 	// StreamRaft carries Raft messages from the caller. The first frame has only a handshake, which the server answers.
 	StreamRaft(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RaftFrame, HandshakeResponse], error)
-	// DownloadSnapshot returns the whole state, in the format of a backup file.
+	// DownloadPatch turns the caller's state into a snapshot of the server's. The first frame has only a request. The
+	// data of the others is the exchange that package storage defines.
+	DownloadPatch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PatchFrame, PatchFrame], error)
+	// DownloadSnapshot returns the whole state, in the format of a backup file. It serves releases without DownloadPatch.
 	DownloadSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
 	// SignRoots returns the server's signature for each root, once it has resolved exactly that root itself.
 	SignRoots(ctx context.Context, in *Roots, opts ...grpc.CallOption) (*Roots, error)
@@ -82,9 +86,22 @@ func (c *peerClient) StreamRaft(ctx context.Context, opts ...grpc.CallOption) (g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_StreamRaftClient = grpc.BidiStreamingClient[RaftFrame, HandshakeResponse]
 
+func (c *peerClient) DownloadPatch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PatchFrame, PatchFrame], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[1], Peer_DownloadPatch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PatchFrame, PatchFrame]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_DownloadPatchClient = grpc.BidiStreamingClient[PatchFrame, PatchFrame]
+
 func (c *peerClient) DownloadSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[1], Peer_DownloadSnapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[2], Peer_DownloadSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +166,10 @@ type PeerServer interface {
 	Ping(context.Context, *Status) (*Status, error)
 	// StreamRaft carries Raft messages from the caller. The first frame has only a handshake, which the server answers.
 	StreamRaft(grpc.BidiStreamingServer[RaftFrame, HandshakeResponse]) error
-	// DownloadSnapshot returns the whole state, in the format of a backup file.
+	// DownloadPatch turns the caller's state into a snapshot of the server's. The first frame has only a request. The
+	// data of the others is the exchange that package storage defines.
+	DownloadPatch(grpc.BidiStreamingServer[PatchFrame, PatchFrame]) error
+	// DownloadSnapshot returns the whole state, in the format of a backup file. It serves releases without DownloadPatch.
 	DownloadSnapshot(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
 	// SignRoots returns the server's signature for each root, once it has resolved exactly that root itself.
 	SignRoots(context.Context, *Roots) (*Roots, error)
@@ -174,6 +194,9 @@ func (UnimplementedPeerServer) Ping(context.Context, *Status) (*Status, error) {
 }
 func (UnimplementedPeerServer) StreamRaft(grpc.BidiStreamingServer[RaftFrame, HandshakeResponse]) error {
 	return status.Error(codes.Unimplemented, "method StreamRaft not implemented")
+}
+func (UnimplementedPeerServer) DownloadPatch(grpc.BidiStreamingServer[PatchFrame, PatchFrame]) error {
+	return status.Error(codes.Unimplemented, "method DownloadPatch not implemented")
 }
 func (UnimplementedPeerServer) DownloadSnapshot(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method DownloadSnapshot not implemented")
@@ -235,6 +258,13 @@ func _Peer_StreamRaft_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_StreamRaftServer = grpc.BidiStreamingServer[RaftFrame, HandshakeResponse]
+
+func _Peer_DownloadPatch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(PeerServer).DownloadPatch(&grpc.GenericServerStream[PatchFrame, PatchFrame]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_DownloadPatchServer = grpc.BidiStreamingServer[PatchFrame, PatchFrame]
 
 func _Peer_DownloadSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(SnapshotRequest)
@@ -351,6 +381,12 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "StreamRaft",
 			Handler:       _Peer_StreamRaft_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "DownloadPatch",
+			Handler:       _Peer_DownloadPatch_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

@@ -1,0 +1,114 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/node/storage/raftlog"
+	"arbiter/internal/platform/service"
+)
+
+var errOutdatedSource = errors.New("a voter has a later term than the downloaded snapshot")
+
+// laggingError ends the incarnation of an intact member that needs entries which the source has compacted.
+type laggingError struct {
+	sourceID       uint64
+	compactedIndex uint64
+	// unconsulted is the ended incarnation if that has not asked its witnesses, and otherwise nil.
+	unconsulted *Incarnation
+}
+
+func (e *laggingError) Error() string {
+	return fmt.Sprintf("a peer has compacted its log up to entry %d, and offers its state", e.compactedIndex)
+}
+
+// catchUp installs a snapshot on an intact member. It keeps its vote, so it needs no majority without itself.
+func (s *supervisor) catchUp(ctx context.Context, lagging *laggingError, state raftlog.HardState) error {
+	source := s.dependencies.peers.Find(lagging.sourceID)
+	if source == nil {
+		return errNoSnapshotSource
+	}
+	var consultation sync.WaitGroup
+	if lagging.unconsulted != nil {
+		// The end of the incarnation has cancelled its absence checks, so their results count for nothing.
+		consultation.Go(func() { lagging.unconsulted.askWitnesses(ctx, nil) })
+	}
+	staging, err := s.downloadSnapshot(ctx, source, peerapi.SnapshotRequest{MinIndex: lagging.compactedIndex}, lagging)
+	var position storage.Position
+	if err == nil {
+		defer staging.Close()
+		position = staging.GetSnapshot().Position
+	}
+	// The commit replaces the log by which a witness recognizes a rollback.
+	consultation.Wait()
+	if lagging.unconsulted != nil {
+		err = cmp.Or(s.concludeConsultation(ctx, lagging.unconsulted), err)
+		// Nobody has elected the source. A voter that has answered late can have a later term than the source's fork.
+		if _, latest := lagging.unconsulted.findLatestVoter(); err == nil && latest.Term > position.Term {
+			err = errOutdatedSource
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if state.Term < position.Term {
+		state = s.newHardState(position)
+	}
+	return s.commitDownload(staging, state, func(*storage.Manifest) {})
+}
+
+// concludeConsultation follows askWitnesses on an ended incarnation. It returns an error unless the directory is trusted.
+func (s *supervisor) concludeConsultation(ctx context.Context, ended *Incarnation) error {
+	if rollback := ended.reportedRollback.Load(); rollback != nil {
+		s.untrustedReason = *rollback
+		s.dependencies.publisher.discardState()
+		return errors.Join(*rollback, s.saveUntrustedReason())
+	}
+	s.hasConsultedWitnesses = ctx.Err() == nil
+	return ctx.Err()
+}
+
+// findSnapshotSource returns a laggingError if the reachable voter that would win an election has compacted the entries
+// after this member's log. It returns nil if that voter disputes this member's state, so that a fork is reported first.
+func (n *Incarnation) findSnapshotSource() *laggingError {
+	d := n.dependencies
+	sourceID, status := n.findLatestVoter()
+	lastIndex, _ := n.store.Log.LastIndex()
+	lastTerm, _ := n.store.Log.Term(lastIndex)
+	switch {
+	case status.CompactedIndex <= lastIndex, status.Term < lastTerm:
+	case status.Compared.Index != 0 && status.Compared != n.findComparable(status.Compared):
+	case d.options.CanFollow != nil && !d.options.CanFollow(sourceID):
+	default:
+		return &laggingError{sourceID: sourceID, compactedIndex: status.CompactedIndex}
+	}
+	return nil
+}
+
+// findLatestVoter returns the other reachable voter with the highest applied term and index, or zeros.
+func (n *Incarnation) findLatestVoter() (latestID uint64, latest peerapi.Status) {
+	for _, id := range n.GetState().Members.VoterIDs {
+		status := n.dependencies.peers.GetStatus(id)
+		if status != nil && isBehind(getShownProgress(&latest), getShownProgress(status)) {
+			latestID, latest = id, *status
+		}
+	}
+	return latestID, latest
+}
+
+// discardStaging deletes the rest of an interrupted download once the member has caught up without it. It returns when
+// ctx ends.
+func (n *Incarnation) discardStaging(ctx context.Context) error {
+	if service.WaitUntil(ctx, progressSaveInterval, n.checkReady) == nil {
+		if err := n.dependencies.directory.DiscardStaging(); err != nil {
+			n.dependencies.options.Logger.Warn("cannot delete an unused generation", "error", err)
+		}
+	}
+	<-ctx.Done()
+	return nil
+}
