@@ -28,6 +28,8 @@ type deployment struct {
 	domain atomic.Pointer[protocol.Domain]
 	// reportedSigners is set by every handshake.
 	reportedSigners atomic.Pointer[[]protocol.Address]
+	// hasSeenVersion5 is set once a replica has reported rule version 5 or a later one.
+	hasSeenVersion5 atomic.Bool
 	verifiedRoots   *rootCache
 }
 
@@ -59,6 +61,9 @@ func (d *deployment) acceptConfig(config *protocol.Config) error {
 	}
 	if domain.GenesisHash != expected {
 		return fmt.Errorf("%w: replica has %s, expected %s", ErrGenesisMismatch, domain.GenesisHash, expected)
+	}
+	if config.RuleVersion >= protocol.RuleVersion5 {
+		d.hasSeenVersion5.Store(true)
 	}
 	if len(config.Signers) > 0 { // A replica with an empty data directory knows none.
 		d.reportedSigners.Store(&config.Signers)

@@ -14,7 +14,7 @@ const unansweredCapacity = 1 << 16
 // another, so one such rejection shows that no copy has acted or can act.
 var permanentReasons = []protocol.Reason{
 	protocol.ReasonMalformed, protocol.ReasonDepositConflict, protocol.ReasonEliminated, protocol.ReasonEpochResolved,
-	protocol.ReasonKeyRevoked, protocol.ReasonAlreadyReleased, protocol.ReasonRootDenied,
+	protocol.ReasonKeyRevoked, protocol.ReasonAlreadyReleased, protocol.ReasonRootDenied, protocol.ReasonExpired,
 }
 
 func isPermanentRejection(err error) bool {

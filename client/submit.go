@@ -21,6 +21,7 @@ type Outcome struct {
 // Submit sends a signed submission and returns its effect once it is committed. It takes effect at most once,
 // however often it is sent. An error with the reason outcome_unknown means that it may have taken effect, or still
 // may: submit the same value again to find out. After any other error, no copy that this client has sent can act.
+// If the submission HasFinalRejections, neither can any other copy after a rejection.
 func (c *Client) Submit(ctx context.Context, submission *protocol.Submission) (protocol.Result, error) {
 	outcome := c.SubmitAll(ctx, []*protocol.Submission{submission})[0]
 	return outcome.Result, outcome.Err
@@ -56,6 +57,9 @@ func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submissi
 
 // concludeDelivery returns the outcome of a delivery, given the unanswered copies of earlier calls.
 func (c *Client) concludeDelivery(submission *protocol.Submission, d *delivery, failure error) Outcome {
+	if d.isSettled && submission.HasFinalRejections() && c.hasSeenVersion5.Load() {
+		return d.outcome
+	}
 	outcome := d.getOutcome(failure)
 	domain := c.domain.Load()
 	if c.selector.isSingleAttempt || outcome.Err == nil || domain == nil {

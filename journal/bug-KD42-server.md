@@ -16,3 +16,5 @@ attempts) and its control pass.
 
 **Attempts and limits.** A copy that is already in the log can still commit, and one whose sender stops stays valid for
 its lifetime. The client therefore keeps reporting `outcome_unknown` after a rejected retry.
+
+Rule version 5 lets a proposal sign an expiry, which closes the rest for those that do: see [final-rejections.md](final-rejections.md).

@@ -23,3 +23,5 @@ The bundled clients sign only the version that they have just read, and a withdr
 
 **Tests.** `reproductions/tournament_rejected_withdrawal_takes_effect_later.py` and
 `TestDelayedCopyHasNoEffectAfterTheRejectedRetryOfAnotherClient`, which are expected to fail.
+
+**Closed** in rule version 5 by another answer, not by refusing the late copy: see [final-rejections.md](final-rejections.md).

@@ -26,3 +26,5 @@ those two promises prescribe the symptom. An optional nonce would give the sende
 bundled sender, and now [does so](bug-provers-5.md).
 
 **Case.** `reproductions/tournament_repeated_validity_proof_has_no_effect.py`, which is expected to fail.
+
+**Closed** in rule version 5 by the table's fourth row, whose "promise" was only a rule: see [final-rejections.md](final-rejections.md).

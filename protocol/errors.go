@@ -31,6 +31,8 @@ const (
 	ReasonStaleVersion     Reason = "stale_version"
 	// ReasonEntryClosed means that the tournament has an endorsed claim at or past its deadline.
 	ReasonEntryClosed Reason = "entry_closed"
+	// ReasonExpired means that arbiter time has passed the expiry in a proposal's nonce.
+	ReasonExpired Reason = "expired"
 	// ReasonRuleVersion means that the rule version in force does not have the submission's kind.
 	ReasonRuleVersion Reason = "unsupported_rule_version"
 	// ReasonOutOfOrder means that a governance action or a vault deposit does not have the next number.

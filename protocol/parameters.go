@@ -19,7 +19,8 @@ const (
 	// RuleVersion4 makes the events of a removal independent of restarts, keeps voided convictions void after a
 	// further revocation, and keeps a withdrawal valid across vault deposits.
 	RuleVersion4 = 4
-	// RuleVersion5 adds batches of releases, and lets a new leader make up the time of its election.
+	// RuleVersion5 adds batches of releases and final rejections, keeps the proof of an orphaned claim, and lets a new
+	// leader make up the time of its election.
 	RuleVersion5 = 5
 	// LatestRuleVersion is the highest version that this release applies, and that of a new deployment.
 	LatestRuleVersion = RuleVersion5

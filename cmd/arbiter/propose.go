@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/urfave/cli/v3"
@@ -38,7 +37,7 @@ func newProposeCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			propose := protocol.Propose{Parent: summary.ResolvedClaimID, Nonce: protocol.Uint64(rand.Uint64())}
+			propose := protocol.Propose{Parent: summary.ResolvedClaimID}
 			if command.IsSet("parent") {
 				propose.Parent = parent
 			}
@@ -46,7 +45,7 @@ func newProposeCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			result, err := arbiter.SignAndSubmit(ctx, signer, &protocol.Submission{Propose: &propose})
+			result, err := arbiter.Propose(ctx, signer, propose.Parent, propose.Checkpoints)
 			if err != nil {
 				return addRetryAdvice(err, "to retry for the same epoch, add --parent %s", propose.Parent)
 			}

@@ -39,6 +39,8 @@ type Outcome struct {
 	Err    error
 	// IsRetry is set if the command had already taken effect. Result is then the first result.
 	IsRetry bool
+	// IsWithheld is set if Err is an outcome_unknown in place of a rejection that is not final yet.
+	IsWithheld bool
 }
 
 // handler holds the rules for one kind of command.
@@ -153,8 +155,8 @@ func (c *Command) getProofEpoch() protocol.Uint64 {
 	return 0
 }
 
-// rejectCommand returns ruleError, unless the command repeats a deposit or an internal command. Those remain retries
-// after their results have expired.
+// rejectCommand returns ruleError, unless that is withheld or the command repeats a deposit or an internal command.
+// Those remain retries after their results have expired.
 func (m *Machine) rejectCommand(command *Command, ruleError error) Outcome {
 	if errors.Is(ruleError, errAlreadyInEffect) {
 		return Outcome{Result: protocol.Result{ID: command.ID, Kind: protocol.KindInternal}, IsRetry: true}
@@ -163,6 +165,9 @@ func (m *Machine) rejectCommand(command *Command, ruleError error) Outcome {
 		if first := m.findDepositResult(command.Deposit.DepositID); first != nil && first.ID == command.ID {
 			return Outcome{Result: *first, IsRetry: true}
 		}
+	}
+	if err := m.withholdRejection(command, ruleError); err != nil {
+		return Outcome{Err: err, IsWithheld: true}
 	}
 	return Outcome{Err: ruleError}
 }

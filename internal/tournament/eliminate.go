@@ -128,6 +128,9 @@ func (m *Machine) removeClaims(claims []*claim, status claimStatus) (children []
 		ids = ids[:0]
 		for c := range filterPending(batch) {
 			m.header.maxRemovalEpoch = max(m.header.maxRemovalEpoch, c.epoch)
+			if c.isProven && status == statusOrphaned && m.hasVersion5() {
+				m.saveOrphanedProof(c)
+			}
 			m.endClaim(c, status)
 			ids = append(ids, c.id)
 			children = append(children, c.getChildren().entries...)

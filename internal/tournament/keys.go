@@ -32,17 +32,18 @@ const (
 	tableExpiry       table = 'x' // epoch and claim sequence: claim ID of a tombstone
 
 	// The remaining tables are empty under rule version 1.
-	tableGovernance   table = 'G' // action number: protocol.GovernanceRecord
-	tableDepositChain table = 'I' // list of chainLink, in a deployment with a vault
-	tablePayoutChain  table = 'O' // list of chainLink, in a deployment with a vault
-	tableBridge       table = 'P' // nothing: protocol.BridgeState, once it differs from the initial one
-	tableRules        table = 'R' // nothing: protocol.Rules, once they differ from the initial ones
-	tableRelease      table = 'w' // list of protocol.ReleaseRecord, up to rule version 4
-	tableReleaseHash  table = 'W' // withdrawal hash: release number
-	tableEvidenceBody table = 'B' // claim ID and creator: the signed proposal of evidence that was proposed again
-	tableReleaseProof table = 'V' // release number: protocol.ReleaseProof, in rule versions 3 and 4
-	tableDepositProof table = 'S' // deposit number: the custodian's signature, from rule version 3
-	tableCompromise   table = 'C' // sequence of a superseded compromise: its resolvedEpoch, from rule version 4
+	tableGovernance    table = 'G' // action number: protocol.GovernanceRecord
+	tableDepositChain  table = 'I' // list of chainLink, in a deployment with a vault
+	tablePayoutChain   table = 'O' // list of chainLink, in a deployment with a vault
+	tableBridge        table = 'P' // nothing: protocol.BridgeState, once it differs from the initial one
+	tableRules         table = 'R' // nothing: protocol.Rules, once they differ from the initial ones
+	tableRelease       table = 'w' // list of protocol.ReleaseRecord, up to rule version 4
+	tableReleaseHash   table = 'W' // withdrawal hash: release number
+	tableEvidenceBody  table = 'B' // claim ID and creator: the signed proposal of evidence that was proposed again
+	tableReleaseProof  table = 'V' // release number: protocol.ReleaseProof, in rule versions 3 and 4
+	tableDepositProof  table = 'S' // deposit number: the custodian's signature, from rule version 3
+	tableCompromise    table = 'C' // sequence of a superseded compromise: its resolvedEpoch, from rule version 4
+	tableOrphanedProof table = 'U' // parent claim ID: orphanedProof, from rule version 5
 
 	tablePackedRelease table = 'X' // number of the last release: protocol.PackReleases, from rule version 5
 	tableTimeCredit    table = 'T' // nothing: the recent timeCredit items, from rule version 5

@@ -29,6 +29,8 @@ type Machine struct {
 	claims claimIndex
 	// garbageQueue holds the claims of the garbage list, in its order.
 	garbageQueue []*claim
+	// orphanedProofs holds tableOrphanedProof, by parent claim ID.
+	orphanedProofs map[protocol.Hash]orphanedProof
 	// accounts caches the accounts that have pending proposals or unwritten changes.
 	accounts      map[protocol.Address]*account
 	dirtyAccounts []*account

@@ -33,6 +33,7 @@ func Open(domain *protocol.Domain, store Store) *Machine {
 	m.loadRules()
 	m.loadTimeCredits()
 	m.loadEpochs()
+	m.loadOrphanedProofs()
 	m.loadClaims(m.loadGarbageQueue())
 	return m
 }

@@ -1,6 +1,10 @@
 package tournament
 
-import "arbiter/protocol"
+import (
+	"cmp"
+
+	"arbiter/protocol"
+)
 
 func (m *Machine) checkSeal(command *Command) error {
 	seal := command.Seal
@@ -50,7 +54,7 @@ func (m *Machine) checkProposal(command *Command) error {
 	if err := m.checkAncestorsBacked(parent, proposer); err != nil {
 		return err
 	}
-	return m.checkEntryOpen(parent, command)
+	return cmp.Or(m.checkEntryOpen(parent, command), m.checkNotExpired(command.Propose))
 }
 
 // checkAncestorsBacked bounds the proposals that risk no bond. Provers convict only the children of correct claims, so
@@ -87,10 +91,8 @@ func (m *Machine) checkClaim(id protocol.Hash, parent *claim, proposer *account)
 		}
 		return nil
 	}
-	// A proven claim has no pending sibling.
-	if sibling := parent.getChildren().getOnlyClaim(); sibling != nil && sibling.isProven {
-		return protocol.Errorf(protocol.ReasonClaimFaulty, "claim %s conflicts with the proven claim %s",
-			id, sibling.id)
+	if provenID := m.findProvenChild(parent); provenID != nil && *provenID != id {
+		return protocol.Errorf(protocol.ReasonClaimFaulty, "claim %s conflicts with the proven claim %s", id, *provenID)
 	}
 	if parent.epoch < m.header.maxRemovalEpoch {
 		record := m.findRemovedClaim(id)
@@ -103,7 +105,8 @@ func (m *Machine) checkClaim(id protocol.Hash, parent *claim, proposer *account)
 
 func (m *Machine) applyProposal(command *Command, result *protocol.Result) {
 	c := m.findPending(command.ClaimID)
-	if c == nil {
+	isNew := c == nil
+	if isNew {
 		c = m.createClaim(command)
 	} else {
 		m.addFurtherBacker(c, command)
@@ -113,6 +116,9 @@ func (m *Machine) applyProposal(command *Command, result *protocol.Result) {
 		ClaimID: c.id, Parent: c.parent.id, Root: c.root, DeadlineMs: c.deadlineMs,
 		FallbackDeadlineMs: m.describeFallbackDeadline(&c.claimFields), Endorsed: c.isEndorsed,
 	})
+	if isNew && c.isProven {
+		m.emitEvent(protocol.Event{Kind: protocol.EventProven, Epoch: c.epoch, ClaimID: c.id})
+	}
 	result.Epoch = c.epoch
 	result.ClaimID = c.id
 	result.DeadlineMs = c.deadlineMs
@@ -125,6 +131,7 @@ func (m *Machine) createClaim(command *Command) *claim {
 		id: command.ClaimID, sequence: m.getSequence(), epoch: parent.epoch + 1, root: checkpoints[len(checkpoints)-1],
 	}}
 	c.isEndorsed = m.rules.Parameters.IsVanguard(command.Sender)
+	c.isProven = m.takeOrphanedProof(parent)
 	m.startWindows(c)
 	m.preserveEvidenceBody(c.id, c.epoch)
 	m.linkClaim(c, parent)

@@ -69,6 +69,7 @@ func (m *Machine) appendRoot(c *claim) {
 	m.resolved = c
 	m.header.resolvedEpoch = c.epoch
 	m.epochs = m.epochs[1:]
+	m.deleteResolvedProofs()
 	root := protocol.Root{Epoch: c.epoch, Root: c.root, ClaimID: c.id, L2BlockNumber: m.domain.EpochEndBlock(c.epoch)}
 	writeRecord(m, tableRoot.makeKey(c.epoch), visitRoot, &root)
 	m.emitEvent(protocol.Event{

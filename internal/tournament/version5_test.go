@@ -21,5 +21,5 @@ func TestVersion4RisesToVersion5(t *testing.T) {
 func TestVersion5WritesArePinned(t *testing.T) {
 	t.Parallel()
 	digest := hashRandomHistories(t, newVersion2Domain(t, withVersion5))
-	require.Equal(t, "0x800c2f7b9ad4e379a00c9d1581b317511eff8b1dc7ea96ac3c87330cf6848fbf", digest.Hex())
+	require.Equal(t, "0xde09b139422042b5d954b903a212790d0e81b2b897eb4b4c8ee00b27a69e3305", digest.Hex())
 }

@@ -97,7 +97,8 @@ func (p *prover) submitProof(ctx context.Context, proof *schedule.Proof) (protoc
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if proof.NeedsNewSender {
-		// Anyone may send a proof, and its receipts name the beneficiary.
+		// Before rule version 5, an orphaned claim loses its proof, whose repetition counts as a retry. Anyone may send
+		// a proof, and its receipts name the beneficiary.
 		if _, err := p.Domain.Sign(proof.Submission, protocol.GenerateSigner()); err != nil {
 			return protocol.Result{}, err
 		}

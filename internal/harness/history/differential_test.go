@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,8 @@ type differentialRun struct {
 	archive  tournament.Archive
 	nowMs    protocol.Uint64
 	accepted []protocol.Identified
+	// rejected holds the submissions with a final rejection.
+	rejected []protocol.Identified
 	// coverage counts the outcomes and the events of all runs.
 	coverage map[string]int
 }
@@ -68,7 +71,7 @@ func (r *differentialRun) applyEntry(s protocol.Identified) (reason protocol.Rea
 	isRetry := r.model.isRetry(s.ID)
 	require.Equal(r.t, isRetry, outcome.IsRetry, description)
 	if !isRetry {
-		reason = r.model.findRejection(s, r.nowMs)
+		reason = r.model.findAnswer(s, r.nowMs)
 		r.coverage[string(s.Kind())+" "+string(reason)]++
 	}
 	require.Equal(r.t, reason, protocol.GetReason(outcome.Err), "%s: %v", description, outcome.Err)
@@ -85,6 +88,7 @@ func (r *differentialRun) applyEntry(s protocol.Identified) (reason protocol.Rea
 	if reason == "" {
 		require.Equal(r.t, r.model.results[s.ID], outcome.Result, description)
 	}
+	r.checkFinality(s, reason, description)
 	events, err := r.archive.GetEvents(eventCount+1, 0)
 	require.NoError(r.t, err)
 	require.ElementsMatch(r.t, formatEach(r.model.events), formatEach(normalizeEvents(events.Items)), description)
@@ -93,6 +97,19 @@ func (r *differentialRun) applyEntry(s protocol.Identified) (reason protocol.Rea
 	}
 	r.compareQueries(description)
 	return reason
+}
+
+// checkFinality states the promises of rule version 5 without the model.
+func (r *differentialRun) checkFinality(s protocol.Identified, reason protocol.Reason, description string) {
+	switch {
+	case r.model.ruleVersion < protocol.RuleVersion5:
+	case reason == "":
+		require.False(r.t, slices.ContainsFunc(r.rejected, func(other protocol.Identified) bool {
+			return other.ID == s.ID
+		}), description)
+	case reason != protocol.ReasonOutcomeUnknown && s.HasFinalRejections():
+		r.rejected = append(r.rejected, s)
+	}
 }
 
 func formatEach[T any](items []T) (formatted []string) {
@@ -170,6 +187,36 @@ func TestModelAgreesWithTheStateMachineOnBatchesOfReleases(t *testing.T) {
 		"unsupported_rule_version",
 	} {
 		require.Positive(t, coverage["releaseBatch "+reason], reason)
+	}
+}
+
+func TestNoSubmissionTakesEffectAfterAFinalRejection(t *testing.T) {
+	t.Parallel()
+	coverage := runSeeds(t, 60, func(r *differentialRun) {
+		r.forgesReceipts = true
+		r.submit(protocol.Submission{Internal: &protocol.Internal{RuleVersion: protocol.RuleVersion5}}, nil)
+		for range 400 {
+			proofCount := len(r.model.provenChildren)
+			switch r.IntN(5) {
+			case 0:
+				proposal := r.drawProposal()
+				proposal.Nonce = protocol.NewExpiringNonce(r.drawNear(r.nowMs))
+				r.submit(protocol.Submission{Sender: r.drawIdentity(), Propose: proposal}, nil)
+			case 1:
+				if len(r.rejected) > 0 {
+					r.applyEntry(pickItem(&r.generator, r.rejected))
+				}
+			default:
+				r.applyRandomEntry()
+			}
+			r.coverage["orphaned proof"] += max(len(r.model.provenChildren)-proofCount, 0)
+		}
+	})
+	for _, expected := range []string{
+		"propose expired", "propose outcome_unknown", "withdraw outcome_unknown", "withdraw stale_version",
+		"orphaned proof",
+	} {
+		require.Positive(t, coverage[expected], expected)
 	}
 }
 

@@ -21,6 +21,8 @@ type model struct {
 	accounts map[protocol.Address]*account
 	claims   map[protocol.Hash]*claim
 	pending  claimSet
+	// provenChildren maps the ID of a claim to that of its child that was orphaned with a validity proof.
+	provenChildren map[protocol.Hash]protocol.Hash
 	// proposalCount is the number of backers of all pending claims.
 	proposalCount int
 	// resolved holds the claim of epoch i at index i.
@@ -86,14 +88,15 @@ func newModel(domain *protocol.Domain) *model {
 		children: claimSet{}, markedChildren: claimSet{},
 	}
 	return &model{
-		domain:     domain,
-		results:    map[protocol.Hash]protocol.Result{},
-		undone:     map[protocol.Uint64]bool{},
-		accounts:   map[protocol.Address]*account{},
-		claims:     map[protocol.Hash]*claim{genesis.id: genesis},
-		pending:    claimSet{},
-		resolved:   []*claim{genesis},
-		depositIDs: map[protocol.Hash]bool{},
+		domain:         domain,
+		results:        map[protocol.Hash]protocol.Result{},
+		undone:         map[protocol.Uint64]bool{},
+		accounts:       map[protocol.Address]*account{},
+		claims:         map[protocol.Hash]*claim{genesis.id: genesis},
+		pending:        claimSet{},
+		provenChildren: map[protocol.Hash]protocol.Hash{},
+		resolved:       []*claim{genesis},
+		depositIDs:     map[protocol.Hash]bool{},
 		governanceState: governanceState{
 			ruleVersion: max(1, domain.RuleVersion),
 			parameters:  domain.GetInitialParameters(),

@@ -114,14 +114,22 @@ func (m *model) applyPropose(s protocol.Identified) *claim {
 		event.FallbackDeadlineMs = backed.fallbackDeadlineMs
 	}
 	m.addEvent(event)
+	if _, isProven := m.provenChildren[backed.parent.id]; isProven {
+		delete(m.provenChildren, backed.parent.id)
+		m.markProven(backed)
+	}
 	return backed
+}
+
+func (m *model) markProven(target *claim) {
+	target.proven = true
+	target.parent.markedChildren[target] = true
+	m.addEvent(protocol.Event{Kind: protocol.EventProven, Epoch: target.epoch, ClaimID: target.id})
 }
 
 func (m *model) applyValidity(proof *protocol.ProveValidity, result *protocol.Result) {
 	target := m.claims[proof.ClaimID]
-	target.proven = true
-	target.parent.markedChildren[target] = true
-	m.addEvent(protocol.Event{Kind: protocol.EventProven, Epoch: target.epoch, ClaimID: target.id})
+	m.markProven(target)
 	result.ClaimID = target.id
 	siblings := target.parent.children.selectClaims(func(c *claim) bool { return c != target })
 	m.convictClaims(siblings, proof.Receipts[0], result)
@@ -202,6 +210,9 @@ func (m *model) closeClaim(closed *claim, status protocol.ClaimStatus) {
 
 func (m *model) removeClaim(removed *claim, status protocol.ClaimStatus) {
 	m.closeClaim(removed, status)
+	if removed.proven && status == protocol.StatusOrphaned && m.ruleVersion >= protocol.RuleVersion5 {
+		m.provenChildren[removed.parent.id] = removed.id
+	}
 	m.addEvent(protocol.Event{Kind: protocol.EventRemoved, ClaimID: removed.id, Status: normalizeStatus(status)})
 	for child := range removed.children {
 		m.removeClaim(child, protocol.StatusOrphaned)

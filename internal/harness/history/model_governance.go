@@ -145,6 +145,7 @@ func (m *model) discardUnresolvedClaims() {
 	for child := range m.resolved[m.getResolvedEpoch()].children {
 		m.removeClaim(child, protocol.StatusOrphaned)
 	}
+	clear(m.provenChildren)
 	for id, candidate := range m.claims {
 		if candidate.status == protocol.StatusFaulty {
 			delete(m.claims, id)

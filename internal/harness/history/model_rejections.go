@@ -101,6 +101,8 @@ func (m *model) checkPropose(s protocol.Identified, timeMs protocol.Uint64) prot
 	closesEntry := func(c *claim) bool { return c.endorsed && timeMs >= max(c.deadlineMs, m.frozenUntilMs) }
 	isExempt := m.isVanguard(s.Sender) ||
 		existing.isPending() && (existing.endorsed || m.ruleVersion < protocol.RuleVersion3)
+	provenID, hasOrphanedProof := m.provenChildren[s.Propose.Parent]
+	expiryMs, hasExpiry := m.getExpiryMs(s.Submission)
 	switch {
 	case sender.eliminated:
 		return protocol.ReasonEliminated
@@ -112,7 +114,7 @@ func (m *model) checkPropose(s protocol.Identified, timeMs protocol.Uint64) prot
 		return protocol.ReasonEpochResolved
 	case parent.epoch >= protocol.Uint64(len(m.seals)):
 		return protocol.ReasonEpochNotSealed
-	case existing != nil && existing.status == protocol.StatusFaulty,
+	case existing != nil && existing.status == protocol.StatusFaulty, hasOrphanedProof && provenID != s.ClaimID,
 		len(parent.markedChildren.selectClaims(isProvenSibling)) > 0:
 		return protocol.ReasonClaimFaulty
 	case existing.isPending() && slices.Contains(existing.backers, s.Sender):
@@ -121,8 +123,32 @@ func (m *model) checkPropose(s protocol.Identified, timeMs protocol.Uint64) prot
 		return protocol.ReasonProposalLimit
 	case !isExempt && len(parent.markedChildren.selectClaims(closesEntry)) > 0:
 		return protocol.ReasonEntryClosed
+	case hasExpiry && timeMs > expiryMs:
+		return protocol.ReasonExpired
 	}
 	return ""
+}
+
+func (m *model) getExpiryMs(s *protocol.Submission) (protocol.Uint64, bool) {
+	if s.Propose == nil || m.ruleVersion < protocol.RuleVersion5 || s.Propose.Nonce>>40 != 0x455850 {
+		return 0, false
+	}
+	return s.Propose.Nonce % (1 << 40), true
+}
+
+// findAnswer is findRejection, except that it returns outcome_unknown for a rejection that must be final and is not.
+func (m *model) findAnswer(s protocol.Identified, timeMs protocol.Uint64) protocol.Reason {
+	reason := m.findRejection(s, timeMs)
+	if reason == "" || reason == protocol.ReasonEliminated || reason == protocol.ReasonEpochResolved {
+		return reason
+	}
+	expiryMs, hasExpiry := m.getExpiryMs(s.Submission)
+	isFutureWithdrawal := s.Withdraw != nil && m.ruleVersion >= protocol.RuleVersion5 &&
+		s.Withdraw.Version > m.getAccount(s.Sender).version && s.Withdraw.Version < 1<<63
+	if isFutureWithdrawal || hasExpiry && timeMs <= expiryMs {
+		return protocol.ReasonOutcomeUnknown
+	}
+	return reason
 }
 
 func (m *model) exceedsProposalLimit(sender *account, parent *claim) bool {

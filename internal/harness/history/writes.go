@@ -77,8 +77,9 @@ func (c *checker) indexSubmit(call *Call) error {
 	if call.Reason != "" && !call.Reason.IsRetryable() {
 		c.report.Rejections[call.Reason]++
 		c.addOperation(call, getRulePromise(w), func() bool {
-			// Only entry_closed depends on the time. It is checked last, so the latest time hides no other reason.
-			return !c.model.isRetry(w.ID) && c.model.findRejection(w.Identified, c.latestTimeMs) == call.Reason
+			// Only entry_closed and expired depend on the time. They are checked last, so the latest time hides no
+			// other reason.
+			return !c.model.isRetry(w.ID) && c.model.findAnswer(w.Identified, c.latestTimeMs) == call.Reason
 		})
 	}
 	return nil

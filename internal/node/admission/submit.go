@@ -78,7 +78,7 @@ func (o submissionOrigin) RecordOutcome(submission *protocol.Submission, outcome
 		if submission.ProveFault != nil || submission.ProveValidity != nil {
 			sender.recordProof()
 		}
-	case reason.IsRetryable():
+	case reason.IsRetryable() && !outcome.IsWithheld:
 	case isOwn && (outcome.IsRetry || isLostRace(reason)): // These still count as usage.
 	default:
 		sender.addPenalty(true)

@@ -113,6 +113,8 @@ func (c *candidate) tryAdmit(command tournament.Command) (rejection error) {
 		c.replicate(admitted)
 	case outcome.IsRetry:
 		c.answerRetry(outcome, c.checkState)
+	case outcome.IsWithheld:
+		c.answerWithheld(outcome)
 	default:
 		return outcome.Err
 	}
@@ -126,6 +128,17 @@ func (c *candidate) answerRetry(outcome tournament.Outcome, check func()) {
 		return
 	}
 	c.confirmOutcome(outcome, check)
+}
+
+// answerWithheld lets a few proposals enter the log nevertheless. Arbiter time stands still in an idle cluster, so
+// their rejections would otherwise never become final.
+func (c *candidate) answerWithheld(outcome tournament.Outcome) {
+	if c.Propose != nil && c.hasPassedBarrier && c.checker.withheldEntries.Allow() {
+		c.waiting.removeCandidate(c)
+		c.checker.replica.Submit(c.Command, c.finish)
+		return
+	}
+	c.confirmOutcome(outcome, c.checkState)
 }
 
 func (c *candidate) confirmRejection(rejection error, check func()) {

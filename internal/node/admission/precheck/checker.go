@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/time/rate"
 
 	"arbiter/internal/node/admission/cost"
 	"arbiter/internal/tournament"
@@ -47,6 +48,9 @@ type Admission struct {
 	ByteCount int
 }
 
+// withheldEntriesPerSecond keeps arbiter time running, because one entry advances it by up to 1 s.
+const withheldEntriesPerSecond = 4
+
 // Checker checks the submissions of one replica. It is safe for concurrent use.
 type Checker struct {
 	replica  Replica
@@ -55,13 +59,16 @@ type Checker struct {
 	inFlight *inFlightSet
 	// receiptSigners makes a copied receipt cost no signature recovery. Only executors' receipts enter it.
 	receiptSigners *lru.Cache[protocol.Receipt, protocol.Address]
+	// withheldEntries limits the log entries whose only purpose is to advance arbiter time toward an expiry.
+	withheldEntries *rate.Limiter
 }
 
 // NewChecker returns a checker that replicates through replica. getRules returns recent rules without a view.
 func NewChecker(replica Replica, getRules func() *protocol.Rules) *Checker {
 	return &Checker{
 		replica: replica, domain: replica.Domain(), getRules: getRules, inFlight: newInFlightSet(),
-		receiptSigners: lru.NewCache[protocol.Receipt, protocol.Address](receiptCacheCapacity),
+		receiptSigners:  lru.NewCache[protocol.Receipt, protocol.Address](receiptCacheCapacity),
+		withheldEntries: rate.NewLimiter(withheldEntriesPerSecond, 1),
 	}
 }
 
