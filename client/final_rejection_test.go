@@ -99,7 +99,8 @@ func TestWithdrawalForAFutureVersionIsNotRejected(t *testing.T) {
 	chain := nodetest.StartChain(t, protocoltest.WithLatestRules)
 	account, err := chain.Client.GetAccount(t.Context(), chain.Prover.Address())
 	require.NoError(t, err)
-	withdrawal := chain.Sign(chain.Prover, protocol.Submission{Withdraw: &protocol.Withdraw{Version: account.Version + 1}})
+	future := &protocol.Withdraw{Version: account.Version + 1}
+	withdrawal := chain.Sign(chain.Prover, protocol.Submission{Withdraw: future})
 	_, err = chain.Client.SingleAttempt(0).Submit(t.Context(), withdrawal)
 	require.Equal(t, protocol.ReasonOutcomeUnknown, protocol.GetReason(err))
 

@@ -3,8 +3,8 @@ package tournament
 import "arbiter/protocol"
 
 // A rejection is not stored, so a copy of the submission can arrive after its cause has passed. From version 5, the
-// submissions that move their sender's funds can rule that out: a withdrawal names a version, and a proposal can name an
-// expiry. They get a rejection only if it is final. See journal/final-rejections.md.
+// submissions that move their sender's funds can rule that out: a withdrawal names a version, and a proposal can name
+// an expiry. They get a rejection only if it is final. See journal/final-rejections.md.
 
 // unreachableVersion exceeds every account version. A restore raises the versions by about 2^51.
 const unreachableVersion = 1 << 63

@@ -36,7 +36,8 @@ func TestWithdrawalIsRejectedOnlyOnceNoCopyCanTakeEffect(t *testing.T) {
 func TestExpiringProposalIsRejectedOnlyAfterItsExpiry(t *testing.T) {
 	h := newVersion2Harness(t, withVersion5)
 	correct, expiryMs := h.makeCorrect(h.genesis), h.timeMs+10
-	timely, late := h.makeExpiringProposal("first", correct, expiryMs), h.makeExpiringProposal("second", correct, expiryMs)
+	timely := h.makeExpiringProposal("first", correct, expiryMs)
+	late := h.makeExpiringProposal("second", correct, expiryMs)
 	h.advanceTo(expiryMs)
 	h.requireRejected(protocol.ReasonOutcomeUnknown, timely)
 	h.requireRejected(protocol.ReasonOutcomeUnknown, late)

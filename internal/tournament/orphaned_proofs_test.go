@@ -10,8 +10,8 @@ import (
 
 // orphanProvenClaim proves the correct claim of epoch 2, whose proof eliminates the only backer of its parent. It then
 // proposes the parent again.
-func orphanProvenClaim(t *testing.T, withVersion func(*protocol.Genesis)) (h *harness, child *testClaim, proof Command) {
-	h = newVersion2Harness(t, withVersion)
+func orphanProvenClaim(t *testing.T, withRules func(*protocol.Genesis)) (h *harness, child *testClaim, proof Command) {
+	h = newVersion2Harness(t, withRules)
 	parent := h.makeCorrect(h.genesis)
 	child = h.makeCorrect(parent)
 	proof = h.makeValidityProof(child, makeReceipts(child, "prover"))

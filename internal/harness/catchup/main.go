@@ -35,7 +35,8 @@ const (
 func main() {
 	cliutil.Main(&cli.Command{Name: "catchup", Commands: []*cli.Command{
 		{
-			Name: "fill", Usage: "add items of 1 KB to a stopped replica's state", ArgsUsage: "DATA_DIR", Action: fillState,
+			Name: "fill", Usage: "add items of 1 KB to a stopped replica's state", ArgsUsage: "DATA_DIR",
+			Action: fillState,
 			Flags: []cli.Flag{
 				&cli.Uint64Flag{Name: "items", Usage: "the number of items that the replica has"},
 				&cli.Uint64Flag{Name: "all-items", Usage: "the number of items that a current replica has"},
@@ -130,17 +131,19 @@ func measureWrites(ctx context.Context, command *cli.Command) error {
 		writes.Go(func() {
 			deposit := protocol.Deposit{Account: custodian.Address(), Amount: protocol.NewAmount(1)}
 			binary.BigEndian.PutUint64(deposit.DepositID[:], rand.Uint64())
-			start := time.Now()
-			_, writeErr := arbiter.SignAndSubmit(context.WithoutCancel(ctx), custodian, &protocol.Submission{Deposit: &deposit})
+			submission, start := &protocol.Submission{Deposit: &deposit}, time.Now()
+			_, writeErr := arbiter.SignAndSubmit(context.WithoutCancel(ctx), custodian, submission)
 			mutex.Lock()
 			defer mutex.Unlock()
-			latenciesMs, err = append(latenciesMs, float64(time.Since(start).Microseconds())/1000), errors.Join(err, writeErr)
+			latenciesMs = append(latenciesMs, float64(time.Since(start).Microseconds())/1000)
+			err = errors.Join(err, writeErr)
 		})
 	}
 	writes.Wait()
 	slices.Sort(latenciesMs)
 	count := len(latenciesMs)
 	return errors.Join(err, json.NewEncoder(os.Stdout).Encode(map[string]any{
-		"count": count, "p50Ms": latenciesMs[count/2], "p99Ms": latenciesMs[count*99/100], "maxMs": latenciesMs[count-1],
+		"count": count, "p50Ms": latenciesMs[count/2], "p99Ms": latenciesMs[count*99/100],
+		"maxMs": latenciesMs[count-1],
 	}))
 }

@@ -62,7 +62,7 @@ func (s *supervisor) catchUp(ctx context.Context, lagging *laggingError, state r
 	return s.commitDownload(staging, state, func(*storage.Manifest) {})
 }
 
-// concludeConsultation follows askWitnesses on an ended incarnation. It returns an error unless the directory is trusted.
+// concludeConsultation follows askWitnesses on an ended incarnation. It fails unless the directory is trusted.
 func (s *supervisor) concludeConsultation(ctx context.Context, ended *Incarnation) error {
 	if rollback := ended.reportedRollback.Load(); rollback != nil {
 		s.untrustedReason = *rollback

@@ -172,7 +172,8 @@ func TestRollbackReportedDuringTheDownloadPreventsItsCommit(t *testing.T) {
 		other.start()
 		require.Equal(t, leader.readCount(), lagging.readCount())
 		require.EqualValues(t, 1, lagging.GetMetrics().RecoveryCount.Load())
-		require.EqualValues(t, 3, lagging.GetDirectory().Manifest().Boot.Count, "it has not started from the first snapshot")
+		require.EqualValues(t, 3, lagging.GetDirectory().Manifest().Boot.Count,
+			"it has not started from the first snapshot")
 	})
 }
 

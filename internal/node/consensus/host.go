@@ -99,8 +99,8 @@ type Options struct {
 	CanFollow func(leaderID uint64) bool
 	// UpdateRevocations, if set, makes GetRevokedCertificates current before the source of a snapshot is dialed.
 	UpdateRevocations func(context.Context)
-	// CheckSnapshot, if set, can refuse a peer's snapshot that has been downloaded. It runs under storage.Catch, while no
-	// Store of the directory is open.
+	// CheckSnapshot, if set, can refuse a peer's snapshot that has been downloaded. It runs under storage.Catch, while
+	// no Store of the directory is open.
 	CheckSnapshot func(context.Context, *storage.Directory, storage.Snapshot) error
 	// OnReconnect, if set, is called when the host replaces its connections to a silent or revoked peer.
 	OnReconnect func(name string)

@@ -95,7 +95,8 @@ func (l *tableLoader) deleteKey(key []byte) {
 // advanceToKey aborts with ErrDamaged unless the keys are strictly ascending.
 func (l *tableLoader) advanceToKey(key []byte) {
 	if l.previousKey != nil && bytes.Compare(key, l.previousKey[1:]) <= 0 {
-		Abort(fmt.Errorf("%w: key %.64x follows key %.64x, expected ascending keys", ErrDamaged, key, l.previousKey[1:]))
+		Abort(fmt.Errorf("%w: key %.64x follows key %.64x, expected ascending keys", ErrDamaged, key,
+			l.previousKey[1:]))
 	}
 	l.previousKey = append(append(l.previousKey[:0], prefixState), key...)
 	if l.current.pairs.Len() >= ingestedTableSize {

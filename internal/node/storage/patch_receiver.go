@@ -115,7 +115,8 @@ func (r *patchReceiver) sendRequests(ctx context.Context) error {
 // divideStateRange returns the range from the first to the last key of each table, which is the keys with one first
 // byte, and the ranges between those. It takes two seeks for each table.
 func (r *reader) divideStateRange() (tables, gaps []keyRange) {
-	iterator, err := r.getSource().NewIter(&pebble.IterOptions{LowerBound: stateRange.lower, UpperBound: stateRange.upper})
+	bounds := &pebble.IterOptions{LowerBound: stateRange.lower, UpperBound: stateRange.upper}
+	iterator, err := r.getSource().NewIter(bounds)
 	Abort(err)
 	defer iterator.Close()
 	lower := stateRange.lower
@@ -157,7 +158,8 @@ func (r *patchReceiver) requestComparison(ctx context.Context, table keyRange, f
 			var fingerprint uint64
 			decoder.Elements(&key, 1)
 			codec.Uint64(&decoder, &fingerprint)
-			keys, request.fingerprints = append(keys, key), binary.BigEndian.AppendUint64(request.fingerprints, fingerprint)
+			keys = append(keys, key)
+			request.fingerprints = binary.BigEndian.AppendUint64(request.fingerprints, fingerprint)
 		}
 		chunkCount++
 		request.upper = append(toStateKey(keys[len(keys)-1]), 0)

@@ -263,7 +263,8 @@ func TestMalformedPatchIsRefused(t *testing.T) {
 		for _, answer := range answers {
 			input = record.Append(input, answer)
 		}
-		_, err := f.directory.StagePatch(t.Context(), Snapshot{}, scriptedStream{bytes.NewReader(input), make(chan struct{})})
+		stream := scriptedStream{bytes.NewReader(input), make(chan struct{})}
+		_, err := f.directory.StagePatch(t.Context(), Snapshot{}, stream)
 		require.ErrorIs(t, err, errMalformedPatch, name)
 		f.openStore()
 		require.Equal(t, map[string]string{"key": "value"}, f.readPairs(), name)

@@ -123,7 +123,7 @@ func isImmutable(name string) bool {
 
 func (d *Directory) openStaging(name string, hasDatabase bool) (*Staging, error) {
 	s := &Staging{directory: d, name: name}
-	statePath := filepath.Join(s.getPath(), stateDirectoryName)
+	statePath := s.getPath(stateDirectoryName)
 	names, err := d.fs.List(statePath)
 	for _, name := range names {
 		if strings.HasPrefix(name, ingestPrefix) {
@@ -140,11 +140,13 @@ func (d *Directory) openStaging(name string, hasDatabase bool) (*Staging, error)
 		s.fail(err)
 		return nil, err
 	}
-	s.reader = reader{s.db.getReader, raftlog.OpenSegments(d.fs, filepath.Join(s.getPath(), logDirectoryName))}
+	s.reader = reader{s.db.getReader, raftlog.OpenSegments(d.fs, s.getPath(logDirectoryName))}
 	return s, nil
 }
 
-func (s *Staging) getPath() string { return filepath.Join(s.directory.path, s.name) }
+func (s *Staging) getPath(elements ...string) string {
+	return filepath.Join(s.directory.path, s.name, filepath.Join(elements...))
+}
 
 // GetSnapshot returns the staged state. Its Pairs are readable until Commit or Close.
 func (s *Staging) GetSnapshot() Snapshot {
@@ -160,7 +162,7 @@ func (s *Staging) secureBase(ctx context.Context) {
 	syncs.SetLimit(maxConcurrentSyncs)
 	var listErr error
 	for _, part := range []string{stateDirectoryName, logDirectoryName} {
-		names, err := s.directory.fs.List(filepath.Join(s.getPath(), part))
+		names, err := s.directory.fs.List(s.getPath(part))
 		listErr = errors.Join(listErr, err)
 		for _, name := range names {
 			if !isImmutable(name) || ctx.Err() != nil {
@@ -168,7 +170,7 @@ func (s *Staging) secureBase(ctx context.Context) {
 			}
 			syncs.Go(func() error {
 				// A compaction can have replaced a table.
-				if err := s.directory.syncFile(filepath.Join(s.getPath(), part, name)); !errors.Is(err, os.ErrNotExist) {
+				if err := s.directory.syncFile(s.getPath(part, name)); !errors.Is(err, os.ErrNotExist) {
 					return err
 				}
 				return nil
@@ -176,7 +178,7 @@ func (s *Staging) secureBase(ctx context.Context) {
 		}
 	}
 	syncs.Go(func() error {
-		return statefile.SyncDirectory(s.directory.fs, filepath.Join(s.getPath(), logDirectoryName))
+		return statefile.SyncDirectory(s.directory.fs, s.getPath(logDirectoryName))
 	})
 	syncs.Go(s.syncParents)
 	Abort(errors.Join(listErr, syncs.Wait()))
@@ -206,8 +208,8 @@ func (s *Staging) complete(state raftlog.HardState) error {
 	})
 	if err = errors.Join(err, s.Close()); err == nil {
 		err = Catch(func() {
-			Abort(raftlog.Create(d.fs, filepath.Join(s.getPath(), logDirectoryName), position.Index, position.Term, state))
-			Abort(d.fs.Remove(filepath.Join(s.getPath(), partialName)))
+			Abort(raftlog.Create(d.fs, s.getPath(logDirectoryName), position.Index, position.Term, state))
+			Abort(d.fs.Remove(s.getPath(partialName)))
 			Abort(s.syncParents())
 		})
 	}

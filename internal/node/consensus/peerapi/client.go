@@ -67,8 +67,8 @@ func (c *Client) OpenRaftStream(ctx context.Context, request HandshakeRequest) (
 	return RaftStream{stream: stream}, decodeHandshakeResponse(answer), err
 }
 
-// DownloadPatch returns the stream for storage.Directory.StagePatch, which ends with ctx. If the peer's release has only
-// DownloadSnapshot, the first read fails with an error for which IsUnsupported is true.
+// DownloadPatch returns the stream for storage.Directory.StagePatch, which ends with ctx. If the peer's release has
+// only DownloadSnapshot, the first read fails with an error for which IsUnsupported is true.
 func (c *Client) DownloadPatch(ctx context.Context, request SnapshotRequest) (io.ReadWriteCloser, error) {
 	stream, err := c.stub.DownloadPatch(ctx)
 	if err != nil {
