@@ -42,6 +42,10 @@ func (h *harness) requireRollupHistory(nodes []*devnet.Process, withdrawals ...*
 			actual, err := h.connectRollupNode(node).GetWithdrawal(h.ctx, expected.TransactionHash)
 			require.NoError(h.t, err)
 			require.Equal(h.t, expected, actual, node.Name)
+			query := opstack.AddressQuery{Address: expected.Withdrawal.Target, Limit: opstack.MaxAddressPageSize}
+			page, err := h.connectRollupNode(node).ListAddressWithdrawals(h.ctx, query)
+			require.NoError(h.t, err)
+			require.Contains(h.t, page.Items, *expected, node.Name)
 		}
 	}
 }

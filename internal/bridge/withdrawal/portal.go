@@ -140,11 +140,11 @@ func describePortal(status Status, portal protocol.L1Status, state l1.Withdrawal
 		progress = newProgress(
 			StateClaimable,
 			state.TimeLeftMs,
-			"the portal's delay has ended: run `arbiter l1 finalize`",
+			"the portal's delay has ended: wait for a finalizer, or run `arbiter l1 finalize`",
 		)
 	case status.Epoch <= portal.RelayedEpoch:
 		progress = newProgress(StateRelayed, &portal.WithdrawalDelayMs,
-			"the root of epoch %d is on L1: run `arbiter l1 finalize`", status.Epoch)
+			"the root of epoch %d is on L1: wait for a finalizer, or run `arbiter l1 finalize`", status.Epoch)
 	default:
 		return progress, false
 	}

@@ -77,7 +77,7 @@ func describeView(view *bridgeView, epoch protocol.Uint64) (progress Progress, i
 			"its release, but no bridge that answers has paid it", status.Control.DeniedEpoch)
 	case suspension == protocol.ReasonRootDenied:
 		progress = newProgress(StateDenied, nil,
-			"a guardian has denied the roots from epoch %d on; claim it in the deployment that replaces this one",
+			"a guardian has denied the roots from epoch %d on; the deployment that replaces this one pays it",
 			status.Control.DeniedEpoch)
 	case suspension == protocol.ReasonBridgePaused:
 		progress = newProgress(StatePaused, nil, "%s has paused the bridge, with the note %q",
@@ -91,6 +91,9 @@ func describeView(view *bridgeView, epoch protocol.Uint64) (progress Progress, i
 			"the root of epoch %d is final and within the bridge's hold", epoch)
 	case view.isCreditHeld:
 		progress = newProgress(StateHeld, nil, "the arbiter lists its release, which is within the bridge's hold")
+	case status.PaysAutomatically:
+		progress = newProgress(StateClaimable, &view.root.HoldLeftMs,
+			"the hold of epoch %d has ended, and the bridge pays it without a claim", epoch)
 	default:
 		progress = newProgress(StateClaimable, &view.root.HoldLeftMs,
 			"the root of epoch %d is final and the bridge's hold has ended", epoch)

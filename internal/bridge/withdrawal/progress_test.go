@@ -1,6 +1,7 @@
 package withdrawal
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,13 @@ func TestBridgeThatOnlyLacksALaterRootPrecedesAnUnreadyOne(t *testing.T) {
 	view.status.LacksLaterRoot = true
 	class, _ := view.getRank()
 	require.Less(t, class, unreadyClass)
+}
+
+func TestClaimableWithdrawalSaysWhetherItNeedsAClaim(t *testing.T) {
+	for _, paysAutomatically := range []bool{false, true} {
+		view := &bridgeView{status: bridge.Status{PaysAutomatically: paysAutomatically}, root: new(bridge.HeldRoot)}
+		progress, _ := describeView(view, 1)
+		require.Equal(t, StateClaimable, progress.State)
+		require.Equal(t, paysAutomatically, strings.Contains(progress.Detail, "without a claim"))
+	}
 }

@@ -57,7 +57,7 @@ function createDeliveryNotices() {
   }
   if (state.l1) return notices; // The portal pays, so no withdrawal depends on a bridge.
   if (state.isBridgeSilent) {
-    notices.push(createNotice("warning", "Bridge unreachable", "No bridge answers, so claims of withdrawals may fail."));
+    notices.push(createNotice("warning", "Bridge unreachable", "No bridge answers, so withdrawals may not be paid."));
   }
   if (state.bridge?.haltCause) {
     notices.push(createNotice("error", "Bridge halted", `It releases nothing. Cause: ${state.bridge.haltCause}`));

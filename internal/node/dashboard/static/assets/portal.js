@@ -19,7 +19,7 @@ export const problemTitles = {
   portal_underfunded: "Portal underfunded",
 };
 
-const finalizeHint = 'Run "arbiter l1 finalize HASH", or use an OP Stack wallet.';
+const finalizeHint = 'Unless a finalizer pays it, run "arbiter l1 finalize HASH", or use an OP Stack wallet.';
 const paymentBlockers = ["l1_unavailable", "not_attached", "factory_replaced", "not_respected", "portal_paused"];
 
 /** @param {Api.L1Status} l1 @param {string[]} kinds @returns {Answer | undefined} */

@@ -34,7 +34,7 @@ export async function loadSettlement(number) {
   const denial = controls.find(({ deniedEpoch }) => BigInt(deniedEpoch) > 0n && provingEpoch >= BigInt(deniedEpoch));
   if (denial) {
     const explanation = `A guardian has denied the roots from epoch ${formatInteger(denial.deniedEpoch)} on. `;
-    return createAnswer("error", "Denied", `${explanation}Claim withdrawals in the deployment that replaces this one.`);
+    return createAnswer("error", "Denied", `${explanation}The deployment that replaces this one pays withdrawals.`);
   }
   const isPaused = controls.some(({ paused }) => paused);
   const epoch = await loadUnresolvedEpoch(provingEpoch, summary);
@@ -45,7 +45,7 @@ export async function loadSettlement(number) {
   const problem = l1 && describeProblem(l1);
   if (problem) return { ...problem, explanation: `${problem.explanation} The root: ${answer?.headline ?? "Final"}.` };
   if (isPaused) {
-    const explanation = "Nothing can be claimed until a guardian resumes the bridge.";
+    const explanation = "Nothing is paid until a guardian resumes the bridge.";
     return createAnswer("warning", "Bridge paused", `${explanation} The root: ${answer?.headline ?? "Final"}.`);
   }
   if (answer) return answer;
