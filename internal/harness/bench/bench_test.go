@@ -152,7 +152,7 @@ func TestInconsistentScenariosAreRejected(t *testing.T) {
 func TestWithdrawalsOfADisputedEpochArePaidWithoutViolations(t *testing.T) {
 	scenario := newScenario(t)
 	scenario.Replicas, scenario.Identities, scenario.Withdrawals, scenario.EpochInterval = 1, 1, 40, time.Minute
-	scenario.BlocksPerEpoch, scenario.Entry = 240, EntrySeal
+	scenario.BlocksPerEpoch, scenario.Entry, scenario.Cooldown = 240, EntrySeal, laterEpochInterval
 	report, err := Run(t.Context(), scenario)
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)

@@ -37,7 +37,7 @@ func (r *runner) connectReaders(ctx context.Context) (err error) {
 
 // verifyRoot compares a root, whose certificate the client has verified, with the rollup's own.
 func (r *runner) verifyRoot(root *protocol.Root) error {
-	if r.isRemote() && r.chain.FindClaim(root.Epoch) == nil {
+	if (r.isRemote() && r.chain.FindClaim(root.Epoch) == nil) || (r.Withdrawals > 0 && root.Epoch > r.getLastEpoch()) {
 		return nil // The epoch is outside the run.
 	}
 	expectedRoot := r.cluster.Domain.GenesisRoot

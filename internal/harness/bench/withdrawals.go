@@ -165,9 +165,13 @@ func (p *paymentRun) waitForPayments(ctx context.Context) error {
 		return err
 	})
 	p.report.HoldToLastPaymentMs = measure.ToMilliseconds(time.Since(p.holdEnd))
-	p.report.PaymentReplicaCPUSeconds = (cluster.CombineUsage(replicas).CPUTime - replicaUsage.CPUTime).Seconds()
-	p.report.PaymentBridgeCPUSeconds = (cluster.CombineUsage(bridges).CPUTime - bridgeUsage.CPUTime).Seconds()
+	p.report.PaymentReplicaCPUSeconds = getCPUSecondsSince(replicaUsage, replicas)
+	p.report.PaymentBridgeCPUSeconds = getCPUSecondsSince(bridgeUsage, bridges)
 	return err
+}
+
+func getCPUSecondsSince(earlier devnet.Usage, processes []*devnet.Process) float64 {
+	return float64((cluster.CombineUsage(processes).CPUTime - earlier.CPUTime).Milliseconds()) / 1000
 }
 
 // readProgress returns the lowest number of payments and the lowest accepted epoch among the payers.
