@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -41,21 +42,33 @@ type link struct {
 	queue  *queue
 	worker *plan.Worker
 	closed <-chan struct{}
-	// orders are those that Receive has not returned, and orderCount counts all. The queue's mutex guards both.
+	// reportResults receives the outcome of the one pending report.
+	reportResults chan error
+	hasOrdered    chan struct{}
+
+	// mutex guards orders, which Receive has yet to return, and orderCount, which counts all.
+	mutex      sync.Mutex
 	orders     []fleet.Order
 	orderCount uint64
-	hasOrdered chan struct{}
 }
 
-// openLink requires the mutex. The link is closed when ctx ends.
+type pendingReport struct {
+	fleet.Report
+	link *link
+}
+
+// openLink requires the queue's mutex. The link is closed when ctx ends.
 func (q *queue) openLink(ctx context.Context, w *plan.Worker) *link {
-	l := &link{queue: q, worker: w, closed: ctx.Done(), hasOrdered: make(chan struct{}, 1)}
+	l := &link{
+		queue: q, worker: w, closed: ctx.Done(), reportResults: make(chan error, 1), hasOrdered: make(chan struct{}, 1),
+	}
 	q.links[w] = l
 	return l
 }
 
-// sendOrder requires the queue's mutex.
 func (l *link) sendOrder(order fleet.Order) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.orders = append(l.orders, order)
 	l.orderCount++
 	select {
@@ -64,16 +77,43 @@ func (l *link) sendOrder(order fleet.Order) {
 	}
 }
 
-// Send implements worker.Link. Reports cause orders, so it refuses those of a peer that does not follow them.
+// Send implements worker.Link. It returns once the planner has the report. After an error it must not be called again.
 func (l *link) Send(report fleet.Report) error {
-	q := l.queue
+	select {
+	case l.queue.reports <- pendingReport{report, l}:
+	case <-l.closed:
+		return errLinkClosed
+	}
+	select {
+	case err := <-l.reportResults:
+		return err
+	case <-l.closed:
+		return errLinkClosed
+	}
+}
+
+// observeReports passes first, and the reports that are waiting behind it, to the planner.
+func (q *queue) observeReports(first pendingReport) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	for pending, count := first, len(q.reports); ; pending, count = <-q.reports, count-1 {
+		select {
+		case pending.link.reportResults <- q.observeReport(pending.link, pending.Report):
+		default: // The link has closed with an unread outcome.
+		}
+		if count == 0 {
+			return
+		}
+	}
+}
+
+// observeReport requires the mutex. Reports cause orders, so it refuses those of a peer that does not follow them.
+func (q *queue) observeReport(l *link, report fleet.Report) error {
 	isLocal := l.worker == q.planner.GetLocalWorker()
 	switch {
 	case q.links[l.worker] != l:
 		return errLinkClosed
-	case !isLocal && (len(l.orders) > maxOrderBacklog || l.orderCount-report.OrderCount > maxOrderBacklog):
+	case !isLocal && l.isBehind(report):
 		return errOrderBacklog
 	case q.planner.CountKeylessSlots(l.worker, report.SlotCount) > maxWorkerSlotCount:
 		return errFleetFull
@@ -82,6 +122,12 @@ func (l *link) Send(report fleet.Report) error {
 		q.requestPlan()
 	}
 	return nil
+}
+
+func (l *link) isBehind(report fleet.Report) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.orders) > maxOrderBacklog || l.orderCount-report.OrderCount > maxOrderBacklog
 }
 
 // Receive implements worker.Link.
@@ -99,8 +145,8 @@ func (l *link) Receive() (fleet.Order, error) {
 }
 
 func (l *link) takeOrder() (order fleet.Order, exists bool) {
-	l.queue.mutex.Lock()
-	defer l.queue.mutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if len(l.orders) == 0 {
 		return order, false
 	}

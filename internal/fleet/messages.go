@@ -3,7 +3,7 @@ package fleet
 import "time"
 
 const (
-	// ReportInterval is the longest time between two reports of a worker.
+	// ReportInterval is the longest time between two reports of a worker to a planner that uses it.
 	ReportInterval = 200 * time.Millisecond
 	// MaxSlotCount limits the slots of one worker.
 	MaxSlotCount = 1024

@@ -37,8 +37,10 @@ type Job struct {
 	foreignWaitTime time.Duration
 	// faultCount is the number of consecutive attempts of keyless workers that have failed.
 	faultCount int
-	lastErr    error
-	work       uint64
+	// idleTime is for how long the job has had no task since faultCount last changed.
+	idleTime time.Duration
+	lastErr  error
+	work     uint64
 	// dataWorker has got the last task that needs the segment's data.
 	dataWorker *Worker
 }
@@ -61,9 +63,16 @@ func (p *Planner) newJob(job fleet.Job, rank fleet.Rank, isFallback bool) *Job {
 // RemoveJob gives up a job, unless it has finished. Its finished tasks are retained.
 func (p *Planner) RemoveJob(j *Job) {
 	if !j.isDetached {
-		p.jobs = slices.DeleteFunc(p.jobs, func(other *Job) bool { return other == j })
 		p.detachJob(j)
 	}
+}
+
+// HandOverJob is RemoveJob for a job that another planner continues. Its running tasks are left to that one.
+func (p *Planner) HandOverJob(j *Job) {
+	for _, r := range j.proof.runs {
+		r.isHandedOver = r.isHandedOver || r.Kind != fleet.KindConfirm
+	}
+	p.RemoveJob(j)
 }
 
 func (p *Planner) detachJob(j *Job) {

@@ -38,7 +38,7 @@ type Planner struct {
 	// lossCount counts the leaves that have vanished with their keyless workers, and decays over lossWindow.
 	lossCount float64
 	fallback  fallback
-	// jobs holds the unfinished jobs, by rank after each Plan.
+	// jobs holds the unfinished jobs by rank after each Plan. Until the next one, it also holds those that are removed.
 	jobs []*Job
 	// proofs holds those with a job or a running task, and idleProofs the others that have a result.
 	proofs     map[proofKey]*proof
@@ -85,7 +85,11 @@ func (p *Planner) Plan(now time.Time) Actions {
 	p.decayLosses(elapsedTime)
 	p.reviewSpeeds()
 	p.jobs = slices.DeleteFunc(p.jobs, func(j *Job) bool {
+		if j.isDetached {
+			return true
+		}
 		p.chargeWaitTime(j, elapsedTime)
+		p.forgetFaults(j, elapsedTime)
 		if !p.concludeJob(j) {
 			return false
 		}

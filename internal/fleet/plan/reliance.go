@@ -91,8 +91,21 @@ func (p *Planner) endRun(r *run) {
 func (p *Planner) recordFault(r *run) {
 	for _, j := range r.proof.jobs {
 		if !r.worker.IsExecutor() && len(j.trace) > 0 && p.canUseRun(j, r) {
-			j.faultCount, r.worker.isProven = max(j.faultCount, r.faultCount+1), false
+			j.faultCount, j.idleTime = max(j.faultCount, r.faultCount+1), 0
+			// An honest worker refuses a task if another planner has just taken the slot.
+			r.worker.isProven = r.worker.isProven && r.reportNumber == 0 && !r.isStalled && !r.hasResult
 		}
+	}
+}
+
+// forgetFaults gives the workers another attempt at a job that waits for other slots. After a fault of the whole fleet,
+// a backlog would otherwise be left to the executors.
+func (p *Planner) forgetFaults(j *Job, elapsedTime time.Duration) {
+	if j.faultCount < maxUnprovenFaultCount || p.hasActiveRun(j) {
+		return
+	}
+	if j.idleTime += elapsedTime; j.idleTime >= stallTimeout+p.model.Total/4 {
+		j.faultCount, j.idleTime = j.faultCount-1, 0
 	}
 }
 

@@ -12,6 +12,10 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 		original.IsFallback = false
 		p.observeResult(w, original)
 	}
+	r := w.runsByID[result.TaskID]
+	if r != nil {
+		r.hasResult = true
+	}
 	f := p.acquireProof(result.Job, result.IsFallback)
 	defer p.releaseProof(f)
 	f.changeTime = p.now
@@ -40,7 +44,7 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 			if isOrdered {
 				p.rateWorker(w, j, result.Kind, isAccepted)
 			}
-			if r := w.runsByID[result.TaskID]; isAccepted && r != nil && r.Kind == fleet.KindLeaf {
+			if isAccepted && r != nil && r.Kind == fleet.KindLeaf {
 				p.recordSuccess(j, r)
 			}
 		}

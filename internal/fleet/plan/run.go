@@ -25,6 +25,9 @@ type run struct {
 	isStalled, isLate bool
 	// isLost is set once the task has counted as lost, and isRemoved once it has left its slot.
 	isLost, isRemoved bool
+	hasResult         bool
+	// isHandedOver means that another planner may need the task.
+	isHandedOver bool
 }
 
 // updateRun applies a task's status, and reports whether that can change the plan.
@@ -105,7 +108,8 @@ func (p *Planner) reviewRuns() {
 	for _, w := range p.workers {
 		for _, r := range slices.Backward(w.runs) {
 			p.markStalledRun(r)
-			isUseful := slices.ContainsFunc(r.proof.jobs, func(j *Job) bool { return p.canUseRun(j, r) })
+			isUseful := (r.isHandedOver && !r.isStalled && len(r.proof.jobs) == 0) ||
+				slices.ContainsFunc(r.proof.jobs, func(j *Job) bool { return p.canUseRun(j, r) })
 			isInBackground := r.Rank.Class == fleet.ClassGuest && r.CPUTime == 0
 			if (r.IsOwn && !isUseful) || (r.IsCancellable && isInBackground && r.getRank().Class != fleet.ClassGuest) {
 				if r.isStalled && !r.isLate && len(r.proof.jobs) > 0 {

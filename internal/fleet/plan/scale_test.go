@@ -249,6 +249,30 @@ func TestEndlessNewWorkersDoNotStarveAnOptionalJob(t *testing.T) {
 	t.Log(s.Now, "and", s.getTotalCPUTime(), "of CPU time")
 }
 
+func TestBacklogReturnsToTheWorkersAfterTheyHaveAllFailed(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 40, 8)
+	jobs := s.submitBacklog(5, 60, fleet.ClassOptional)
+	for _, fault := range []plantest.Fault{plantest.FaultDrop, plantest.FaultNone} {
+		for _, w := range s.listKeylessWorkers() {
+			w.Fault = fault
+		}
+		s.AdvanceTo(s.Now + 5*time.Second)
+	}
+	s.requireDelay(30*time.Second, jobs...) // The hosts alone take 280 s.
+}
+
+func TestJobThatIsHandedOverKeepsItsRunningTasks(t *testing.T) {
+	s := newFleet(t, 0, 0)
+	jobs := s.submitEpoch(1, 21, fleet.ClassRequired)
+	s.AdvanceTo(s.Now + 10*time.Second)
+	for _, j := range jobs {
+		s.HandOverJob(j)
+	}
+	s.AdvanceTo(s.Now + 10*time.Second)
+	s.requireDelay(time.Second, s.submitEpoch(1, 21, fleet.ClassRequired)...)
+}
+
 func TestPauseOfThePlannerRepeatsNoTask(t *testing.T) {
 	p := plan.New(layout, cost.Model{Total: proofCost})
 	now, worker := time.Unix(1, 0), p.AddKeylessWorker("a", "address")

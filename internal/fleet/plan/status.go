@@ -66,7 +66,7 @@ func (p *Planner) ListKeylessWorkers() (statuses []WorkerStatus) {
 // GetPendingWork returns the CPU time that the queued jobs still need, apart from their future joins.
 func (p *Planner) GetPendingWork() (work time.Duration) {
 	for _, j := range p.jobs {
-		if j.proof.getLeadingJob() != j {
+		if j.isDetached || j.proof.getLeadingJob() != j {
 			continue
 		}
 		work += p.getUnassignedWork(j)

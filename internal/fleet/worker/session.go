@@ -62,11 +62,29 @@ func (w *Worker) Serve(ctx context.Context, link Link, isLocal bool) error {
 		}
 		select {
 		case <-s.changed:
-		case <-time.After(fleet.ReportInterval):
+		case <-time.After(w.getReportDelay(s)):
 		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// getReportDelay makes the regular reports to all planners coincide, so that an idle process wakes once for them.
+func (w *Worker) getReportDelay(s *session) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	interval := fleet.ReportInterval
+	if w.isStandby(s) {
+		interval *= 2
+	}
+	return interval - time.Since(w.startTime)%interval
+}
+
+// isStandby reports whether a planner gets only regular reports, at half the rate. Workers outside an executor can be
+// thousands, and most of their planners only stand by. It requires the mutex.
+func (w *Worker) isStandby(s *session) bool {
+	return time.Since(s.orderTime) >= standbyTimeout &&
+		!slices.ContainsFunc(w.sessions, func(other *session) bool { return other.isLocal })
 }
 
 func (w *Worker) closeSession(s *session) {

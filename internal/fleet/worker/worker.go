@@ -38,6 +38,7 @@ type Options struct {
 // Worker is safe for concurrent use.
 type Worker struct {
 	options    Options
+	startTime  time.Time
 	goroutines sync.WaitGroup
 	// These bound the threads and memory of the guests' tasks, and of the others. A cancelled task frees its slot at
 	// once, so that no prover waits for it, but it holds its thread until it has returned.
@@ -55,7 +56,7 @@ type Worker struct {
 // New returns a worker without a planner.
 func New(options Options) *Worker {
 	return &Worker{
-		options: options, backgroundThreads: semaphore.NewWeighted(int64(options.SlotCount)),
+		options: options, startTime: time.Now(), backgroundThreads: semaphore.NewWeighted(int64(options.SlotCount)),
 		foregroundThreads: semaphore.NewWeighted(2 * int64(options.SlotCount)),
 	}
 }
@@ -148,12 +149,10 @@ func (w *Worker) finishRun(r *run, result fleet.Result) {
 	w.notifySessions(r.owner)
 }
 
-// notifySessions reports a change at once, except to the planner that has caused it. Workers outside an executor can be
-// thousands, so a planner that only stands by learns of their changes within fleet.ReportInterval.
+// notifySessions reports a change at once, except to the planner that has caused it.
 func (w *Worker) notifySessions(cause *session) {
-	isExecutor := slices.ContainsFunc(w.sessions, func(s *session) bool { return s.isLocal })
 	for _, s := range w.sessions {
-		if s != cause && (isExecutor || time.Since(s.orderTime) < standbyTimeout) {
+		if s != cause && !w.isStandby(s) {
 			s.notify()
 		}
 	}

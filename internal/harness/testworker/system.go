@@ -13,7 +13,7 @@ import (
 
 // A sleeping task wakes at these intervals to report progress. Leaves wait for that of a pass.
 const (
-	progressInterval     = 100 * time.Millisecond
+	progressInterval     = 200 * time.Millisecond
 	passProgressInterval = 20 * time.Millisecond
 )
 
@@ -24,6 +24,7 @@ type system struct {
 	model      cost.Model
 	blockCount int
 	isFaulty   *atomic.Bool
+	startTime  time.Time
 }
 
 func (s *system) hasFault(fault Fault) bool { return s.behavior.Fault == fault && s.isFaulty.Load() }
@@ -105,7 +106,9 @@ func (s *system) sleepForCost(ctx context.Context, assignment worker.Assignment,
 		if assignment.Kind == fleet.KindExecute {
 			assignment.ReportExecution(assignment.Start + int(spent*time.Duration(assignment.CountBlocks())/taskCost))
 		}
-		if !service.Sleep(ctx, min(interval, time.Duration(float64(taskCost-spent)*slowdown))) {
+		// The tasks of a process wake together.
+		untilTick := interval - time.Since(s.startTime)%interval
+		if !service.Sleep(ctx, min(untilTick, time.Duration(float64(taskCost-spent)*slowdown))) {
 			return ctx.Err()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/urfave/cli/v3"
 
@@ -86,6 +87,10 @@ func AddWorker(network *devnet.Devnet, benchBinary string, slotCount int, behavi
 	settings.DataDir = config.Path(process.GetDataDirectory())
 	path := filepath.Join(process.Directory, "config.toml")
 	process.Command = []string{benchBinary, CommandName, "--config", path}
+	if behavior.Sleeps {
+		// It stands for another machine, which would take no CPU time from the scheduler.
+		process.Command = append([]string{"nice"}, process.Command...)
+	}
 	return process, config.Save(path, "Written by arbiter-bench.", &settings)
 }
 
@@ -103,7 +108,8 @@ func runWorker(ctx context.Context, settings Config, runtime *service.Runtime) e
 	}
 	model := settings.GetCostModel()
 	s := &system{
-		behavior: settings.Behavior, model: model, blockCount: fleet.NewLayout(&domain.Genesis, model).BlockCount,
+		startTime: time.Now(),
+		behavior:  settings.Behavior, model: model, blockCount: fleet.NewLayout(&domain.Genesis, model).BlockCount,
 		isFaulty: new(atomic.Bool),
 	}
 	s.isFaulty.Store(!settings.Behavior.WaitsForSignal)
