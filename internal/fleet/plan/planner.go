@@ -35,6 +35,9 @@ type Planner struct {
 	keylessSlotCount   int
 	// typicalSpeed is the mean speed of the healthy slots.
 	typicalSpeed float64
+	// dataWait is the mean time for which the tasks until dataWaitTime have waited for their data.
+	dataWait     time.Duration
+	dataWaitTime time.Time
 	// lossCount counts the leaves that have vanished with their keyless workers, and decays over lossWindow.
 	lossCount float64
 	fallback  fallback

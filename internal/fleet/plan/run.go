@@ -18,6 +18,8 @@ type run struct {
 	// it.
 	orderNumber, reportNumber uint64
 	startTime, progressTime   time.Time
+	// dataWait is the part of the time until the task had its data that does not count against it.
+	dataWait time.Duration
 	// faultCount is that of the job when it ordered the task.
 	faultCount int
 	pace
@@ -43,7 +45,11 @@ func (p *Planner) updateRun(w *Worker, status fleet.Status) (needsPlan bool) {
 		}
 	}
 	needsPlan = needsPlan || status.ExecutedEnd != r.ExecutedEnd
+	hasNewData := r.CPUTime == 0 && status.CPUTime > 0 && r.orderNumber > 0 && needsData(r.Kind)
 	r.Status, r.reportNumber = status, w.reportCount
+	if hasNewData {
+		p.measureDataWait(r)
+	}
 	// Only the local worker is believed about who has ordered a task.
 	r.IsOwn = r.orderNumber > 0 && (status.IsOwn || w != p.local)
 	p.measureSpeed(r)

@@ -262,6 +262,14 @@ func TestBacklogReturnsToTheWorkersAfterTheyHaveAllFailed(t *testing.T) {
 	s.requireDelay(30*time.Second, jobs...) // The hosts alone take 280 s.
 }
 
+func TestTasksThatQueueForTheirDataAreNotRepeated(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 125, 8)
+	s.DownloadTime = 8 * ms
+	jobs := s.submitBacklog(25, 60, fleet.ClassOptional)
+	s.requireDelay(38*time.Second, jobs...) // The work takes 29.4 s, and the first 1,000 downloads 8 s.
+}
+
 func TestJobThatIsHandedOverKeepsItsRunningTasks(t *testing.T) {
 	s := newFleet(t, 0, 0)
 	jobs := s.submitEpoch(1, 21, fleet.ClassRequired)

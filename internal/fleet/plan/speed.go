@@ -66,9 +66,24 @@ func (p *Planner) measureSpeed(r *run) {
 	w.speedTime = p.now
 }
 
+// measureDataWait follows the report in which a task first has its data.
+func (p *Planner) measureDataWait(r *run) {
+	wait := max(0, p.now.Sub(r.startTime)-r.ElapsedTime)
+	r.dataWait = min(wait, p.getDataTimeout())
+	p.dataWait += (wait - p.dataWait) / 8
+	p.dataWaitTime = p.now
+}
+
+// getDataTimeout returns the extra time that a task may wait for its data. When thousands of tasks start at once, they
+// queue at the rollup nodes, and a copy would only lengthen that queue.
+func (p *Planner) getDataTimeout() time.Duration { return min(overdueFactor*p.dataWait, p.model.Total) }
+
 // reviewSpeeds forgets old measurements, and computes the speed against which a task counts as slow. On a fleet that is
 // slow everywhere, none does.
 func (p *Planner) reviewSpeeds() {
+	if p.now.Sub(p.dataWaitTime) >= speedLifetime {
+		p.dataWait = 0
+	}
 	var sum, slotCount float64
 	for _, w := range p.workers {
 		if p.now.Sub(w.speedTime) >= speedLifetime {
@@ -113,8 +128,13 @@ func (p *Planner) markStalledRun(r *run) {
 		p.recordFault(r)
 		return
 	}
-	isOverdue := p.now.Sub(r.startTime) >= stallTimeout+scaleDuration(r.cost, overdueFactor/r.plannedSpeed)
-	r.isStalled = isOverdue || p.now.Sub(r.progressTime) >= stallTimeout
+	dataTimeout, progressTimeout := r.dataWait, stallTimeout
+	if r.CPUTime == 0 && needsData(r.Kind) && !r.worker.isSilent(p.now) {
+		dataTimeout = p.getDataTimeout()
+		progressTimeout += dataTimeout
+	}
+	r.isStalled = p.now.Sub(r.progressTime) >= progressTimeout ||
+		p.now.Sub(r.startTime) >= stallTimeout+dataTimeout+scaleDuration(r.cost, overdueFactor/r.plannedSpeed)
 	if r.isStalled && !r.isLost && !r.worker.IsExecutor() {
 		r.proof.overhead = 0
 		p.recordLoss(r)

@@ -30,6 +30,9 @@ type Fleet struct {
 	// FetchTime is how long a worker takes to follow an Order.Fetch, and FetchCount counts those orders.
 	FetchTime  time.Duration
 	FetchCount int
+	// DownloadTime is for how long each pass occupies the one source of data, which serves them in turn.
+	DownloadTime   time.Duration
+	sourceFreeTime time.Duration
 	// wakeTime is the next time at which the planner or a worker has something to do.
 	wakeTime    time.Duration
 	workersByID map[*plan.Worker]*Worker

@@ -48,13 +48,16 @@ type Worker struct {
 type run struct {
 	fleet.Task
 	cost, cpuTime, elapsedTime time.Duration
+	// dataTime is when the task has its data.
+	dataTime time.Duration
 }
 
 func (f *Fleet) advanceWorker(w *Worker) {
 	for index := range w.runs {
 		r := &w.runs[index]
-		r.elapsedTime += f.Now - w.updateTime
-		r.cpuTime = min(r.cost, r.cpuTime+time.Duration(float64(f.Now-w.updateTime)*w.Speed))
+		duration := max(0, f.Now-max(w.updateTime, r.dataTime))
+		r.elapsedTime += duration
+		r.cpuTime = min(r.cost, r.cpuTime+time.Duration(float64(duration)*w.Speed))
 	}
 	w.updateTime = f.Now
 }
@@ -75,7 +78,12 @@ func (f *Fleet) applyOrder(w *Worker, order fleet.Order) {
 		panic("the planner has ordered a task from a worker without its data")
 	default:
 		w.TaskCount++
-		w.runs = append(w.runs, run{Task: *order.Start, cost: order.Start.GetCost(f.Model, f.Layout.BlockCount)})
+		started := run{Task: *order.Start, cost: order.Start.GetCost(f.Model, f.Layout.BlockCount)}
+		if started.Kind == fleet.KindExecute {
+			f.sourceFreeTime = max(f.sourceFreeTime, f.Now) + f.DownloadTime
+			started.dataTime = f.sourceFreeTime
+		}
+		w.runs = append(w.runs, started)
 	}
 }
 
@@ -120,7 +128,9 @@ func (f *Fleet) takeReport(w *Worker) fleet.Report {
 			progress.ExecutedEnd = r.Start + int(r.cpuTime/blockCost)
 			nextWork = min(nextWork, blockCost-r.cpuTime%blockCost)
 		}
-		if nextWork > 0 {
+		if f.Now < r.dataTime {
+			progress = fleet.Progress{}
+		} else if nextWork > 0 {
 			w.wakeTime = min(w.wakeTime, f.Now+time.Duration(math.Ceil(float64(nextWork)/w.Speed)))
 		}
 		report.Tasks = append(report.Tasks, fleet.Status{
