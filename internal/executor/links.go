@@ -42,28 +42,33 @@ type link struct {
 	queue  *queue
 	worker *plan.Worker
 	closed <-chan struct{}
-	// reportResults receives the outcome of the one pending report.
-	reportResults chan error
-	hasOrdered    chan struct{}
+	// hasOrdered and hasRead each hold a value after that action of the planner.
+	hasOrdered, hasRead chan struct{}
 
-	// mutex guards orders, which Receive has yet to return, and orderCount, which counts all.
-	mutex      sync.Mutex
+	// mutex guards the following fields.
+	mutex sync.Mutex
+	// orders are those that Receive has yet to return, and orderCount counts all.
 	orders     []fleet.Order
 	orderCount uint64
-}
-
-type pendingReport struct {
-	fleet.Report
-	link *link
+	// report is the latest one, with all results that the planner has not read, or nil.
+	report *fleet.Report
+	// err is why the planner has refused a report.
+	err error
 }
 
 // openLink requires the queue's mutex. The link is closed when ctx ends.
 func (q *queue) openLink(ctx context.Context, w *plan.Worker) *link {
-	l := &link{
-		queue: q, worker: w, closed: ctx.Done(), reportResults: make(chan error, 1), hasOrdered: make(chan struct{}, 1),
-	}
+	l := &link{queue: q, worker: w, closed: ctx.Done()}
+	l.hasOrdered, l.hasRead = make(chan struct{}, 1), make(chan struct{}, 1)
 	q.links[w] = l
 	return l
+}
+
+func signalChange(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
 }
 
 func (l *link) sendOrder(order fleet.Order) {
@@ -71,63 +76,74 @@ func (l *link) sendOrder(order fleet.Order) {
 	defer l.mutex.Unlock()
 	l.orders = append(l.orders, order)
 	l.orderCount++
-	select {
-	case l.hasOrdered <- struct{}{}:
-	default:
-	}
+	signalChange(l.hasOrdered)
 }
 
-// Send implements worker.Link. It returns once the planner has the report. After an error it must not be called again.
+// Send implements worker.Link. A report replaces one that the planner has not read. If reports queued instead, a busy
+// planner's view would fall ever further behind.
 func (l *link) Send(report fleet.Report) error {
-	select {
-	case l.queue.reports <- pendingReport{report, l}:
-	case <-l.closed:
-		return errLinkClosed
-	}
-	select {
-	case err := <-l.reportResults:
-		return err
-	case <-l.closed:
-		return errLinkClosed
-	}
-}
-
-// observeReports passes first, and the reports that are waiting behind it, to the planner.
-func (q *queue) observeReports(first pendingReport) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for pending, count := first, len(q.reports); ; pending, count = <-q.reports, count-1 {
+	isFirst, resultCount, err := l.mergeReport(report)
+	if isFirst {
 		select {
-		case pending.link.reportResults <- q.observeReport(pending.link, pending.Report):
-		default: // The link has closed with an unread outcome.
-		}
-		if count == 0 {
-			return
+		case l.queue.reporters <- l:
+		case <-l.closed:
+			return errLinkClosed
 		}
 	}
+	if resultCount >= fleet.MaxReportedResults {
+		select {
+		case <-l.hasRead:
+		case <-l.closed:
+			return errLinkClosed
+		}
+	}
+	return err
 }
 
-// observeReport requires the mutex. Reports cause orders, so it refuses those of a peer that does not follow them.
-func (q *queue) observeReport(l *link, report fleet.Report) error {
-	isLocal := l.worker == q.planner.GetLocalWorker()
-	switch {
-	case q.links[l.worker] != l:
-		return errLinkClosed
-	case !isLocal && l.isBehind(report):
-		return errOrderBacklog
-	case q.planner.CountKeylessSlots(l.worker, report.SlotCount) > maxWorkerSlotCount:
-		return errFleetFull
-	}
-	if q.planner.ObserveReport(time.Now(), l.worker, report) || isLocal {
-		q.requestPlan()
-	}
-	return nil
-}
-
-func (l *link) isBehind(report fleet.Report) bool {
+// mergeReport refuses the report of a peer that does not follow its orders, because reports cause more of them.
+func (l *link) mergeReport(report fleet.Report) (isFirst bool, resultCount int, _ error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.orders) > maxOrderBacklog || l.orderCount-report.OrderCount > maxOrderBacklog
+	isBehind := len(l.orders) > maxOrderBacklog || l.orderCount-report.OrderCount > maxOrderBacklog
+	if isBehind && l.worker != l.queue.planner.GetLocalWorker() {
+		l.err = errOrderBacklog
+	}
+	if l.err != nil {
+		return false, 0, l.err
+	}
+	if isFirst = l.report == nil; !isFirst {
+		report.Results = append(l.report.Results, report.Results...)
+	}
+	l.report = &report
+	return isFirst, len(report.Results), nil
+}
+
+// observeReports passes the report of first, and those of the links that are waiting behind it, to the planner.
+func (q *queue) observeReports(first *link) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.observeReport(first)
+	for range len(q.reporters) {
+		q.observeReport(<-q.reporters)
+	}
+}
+
+// observeReport requires the mutex.
+func (q *queue) observeReport(l *link) {
+	l.mutex.Lock()
+	report := l.report
+	isFull := report != nil && q.planner.CountKeylessSlots(l.worker, report.SlotCount) > maxWorkerSlotCount
+	if l.report = nil; isFull {
+		l.err = errFleetFull
+	}
+	l.mutex.Unlock()
+	signalChange(l.hasRead)
+	if report == nil || isFull || q.links[l.worker] != l {
+		return
+	}
+	if q.planner.ObserveReport(time.Now(), l.worker, *report) || l.worker == q.planner.GetLocalWorker() {
+		q.requestPlan()
+	}
 }
 
 // Receive implements worker.Link.
@@ -183,13 +199,15 @@ func (q *queue) addKeylessWorker(ctx context.Context, id, address string) (*link
 
 // openRemoteLink requires the mutex. It removes the worker when ctx ends.
 func (q *queue) openRemoteLink(ctx context.Context, w *plan.Worker) *link {
+	l := q.openLink(ctx, w)
 	context.AfterFunc(ctx, func() {
 		q.update(func(time.Time) {
+			q.observeReport(l) // Its last results outlast it.
 			q.planner.RemoveWorker(w)
 			delete(q.links, w)
 		})
 	})
-	return q.openLink(ctx, w)
+	return l
 }
 
 // listWorkers describes the connected workers that have no key.

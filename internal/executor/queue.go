@@ -29,9 +29,9 @@ type queue struct {
 	// changed holds a value while the planner has an input that it has not planned for.
 	changed    chan struct{}
 	guestReads *semaphore.Weighted
-	// reports holds at most one element for each link. Only run takes the mutex for them: a thousand goroutines that
-	// waited for it would pass it on one by one, which takes seconds on a busy machine.
-	reports chan pendingReport
+	// reporters holds each link that has a pending report. Only run takes the mutex for them: a thousand goroutines
+	// that waited for it would pass it on one by one, which takes seconds on a busy machine.
+	reporters chan *link
 	// reportLimiter keeps the workers from taking the CPU and the mutex from the executors' own slots.
 	reportLimiter *rate.Limiter
 
@@ -53,7 +53,7 @@ func newQueue(layout fleet.Layout, model cost.Model, traces traceSource, runtime
 	q := &queue{
 		layout: layout, traces: traces, logger: runtime.Logger, changed: make(chan struct{}, 1),
 		planner: plan.New(layout, model), links: map[*plan.Worker]*link{},
-		reports:       make(chan pendingReport, maxWorkerCount),
+		reporters:     make(chan *link, maxWorkerCount),
 		reportLimiter: rate.NewLimiter(maxReportRate, maxWorkerCount),
 		entries:       map[entryKey]*entry{}, entriesByJob: map[*plan.Job]*entry{},
 		guestCalls: map[protocol.Address][]*call{}, guestReads: semaphore.NewWeighted(maxGuestReadCount),
@@ -73,24 +73,19 @@ func (q *queue) update(change func(now time.Time)) {
 	q.requestPlan()
 }
 
-func (q *queue) requestPlan() {
-	select {
-	case q.changed <- struct{}{}:
-	default:
-	}
-}
+func (q *queue) requestPlan() { signalChange(q.changed) }
 
 // run plans after each change until ctx ends. The local worker's reports are changes, so it needs no timer. A plan
 // takes milliseconds in a large fleet, and the pause after it lets many inputs share the next one.
 func (q *queue) run(ctx context.Context) {
 	for {
 		select {
-		case first := <-q.reports:
+		case first := <-q.reporters:
 			q.observeReports(first)
 		case <-q.changed:
 			startTime := time.Now()
-			if len(q.reports) > 0 {
-				q.observeReports(<-q.reports)
+			if len(q.reporters) > 0 {
+				q.observeReports(<-q.reporters)
 			}
 			q.performActions()
 			time.Sleep(min(2*time.Since(startTime), fleet.ReportInterval))

@@ -267,7 +267,7 @@ func TestTasksThatQueueForTheirDataAreNotRepeated(t *testing.T) {
 	s := newFleet(t, 125, 8)
 	s.DownloadTime = 8 * ms
 	jobs := s.submitBacklog(25, 60, fleet.ClassOptional)
-	s.requireDelay(38*time.Second, jobs...) // The work takes 29.4 s, and the first 1,000 downloads 8 s.
+	s.requireDelay(42*time.Second, jobs...) // The work takes 29.4 s, and the downloads 12 s.
 }
 
 func TestJobThatIsHandedOverKeepsItsRunningTasks(t *testing.T) {

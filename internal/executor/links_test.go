@@ -1,0 +1,33 @@
+package executor
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/fleet"
+	"arbiter/internal/rollup/rolluptest"
+)
+
+func TestBusyPlannerReadsOnlyTheLatestReportButEveryResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueue(simulatedLayout, simulatedModel, new(simulatedNodes), rolluptest.NewRuntime())
+		l, err := q.addKeylessWorker(t.Context(), "a", "address")
+		require.NoError(t, err)
+		const reportCount = 100
+		for index := range reportCount {
+			results := []fleet.Result{{TaskID: getWholeLeaf(index)}}
+			require.NoError(t, l.Send(fleet.Report{SlotCount: index + 1, Results: results}))
+		}
+		require.Len(t, q.reporters, 1)
+		require.Len(t, l.report.Results, reportCount)
+		q.observeReports(<-q.reporters)
+		require.Equal(t, reportCount, q.countSlots())
+
+		require.NoError(t, l.Send(fleet.Report{SlotCount: maxWorkerSlotCount + 1}))
+		q.observeReports(<-q.reporters)
+		require.ErrorIs(t, l.Send(fleet.Report{SlotCount: 1}), errFleetFull)
+		require.Equal(t, reportCount, q.countSlots())
+	})
+}
