@@ -75,7 +75,12 @@ func (j *Job) addWaitTime(w *Worker, duration time.Duration) {
 // endRun removes a task that its worker no longer runs. It is a loss for a job that has ordered it and still needs it.
 func (p *Planner) endRun(r *run) {
 	if !r.worker.IsExecutor() {
-		p.recordFault(r)
+		// With two planners, an honest worker also drops a task that the other has cancelled, which foreignWaitTime
+		// limits, and refuses one for a slot that the other has just taken.
+		hasLostRace := r.reportNumber == 0 && r.worker.isProven && len(r.worker.runs) > r.worker.slotCount
+		if r.hasResult || (r.IsOwn && !hasLostRace) {
+			p.recordFault(r)
+		}
 	} else if r.IsOwn && r.worker != p.local {
 		for _, j := range r.proof.jobs {
 			if r.Job == j.Job && p.canUseRun(j, r) {
@@ -91,9 +96,7 @@ func (p *Planner) endRun(r *run) {
 func (p *Planner) recordFault(r *run) {
 	for _, j := range r.proof.jobs {
 		if !r.worker.IsExecutor() && len(j.trace) > 0 && p.canUseRun(j, r) {
-			j.faultCount, j.idleTime = max(j.faultCount, r.faultCount+1), 0
-			// An honest worker refuses a task if another planner has just taken the slot.
-			r.worker.isProven = r.worker.isProven && r.reportNumber == 0 && !r.isStalled && !r.hasResult
+			j.faultCount, j.idleTime, r.worker.isProven = max(j.faultCount, r.faultCount+1), 0, false
 		}
 	}
 }
