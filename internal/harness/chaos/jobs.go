@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"arbiter/client"
+	"arbiter/internal/agent"
 	"arbiter/internal/harness/bench/measure"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/platform/service"
@@ -24,6 +25,8 @@ type proverRun struct {
 	firstEpoch, lastEpoch protocol.Uint64
 	// lostCount is the part of startedCount that a fault has made useless.
 	startedCount, lostCount int
+	// openCount counts the attackers that the process still knew. It is 0 for one that has seen every dispute end.
+	openCount int
 }
 
 // sampleProvers reads the counters of each prover that needs no validity proof. stop returns them by process ID.
@@ -73,6 +76,7 @@ func readProverRun(ctx context.Context, process *devnet.Process, run proverRun) 
 	}
 	// The jobs are read first, so that the later values account for all of them.
 	run.startedCount = sumMetrics("prover_fault_proofs_started_total", "prover_validity_segments_started_total")
+	run.openCount = sumMetrics("prover_attackers")
 	run.lostCount = sumMetrics("prover_lost_jobs", `prover_failures_total{action="job"}`)
 	run.lastEpoch = max(run.lastEpoch, protocol.Uint64(sumMetrics("agent_sealed_epoch")))
 	return run, failures
@@ -85,8 +89,9 @@ func (i *injector) checkJobCounts(runs map[int]proverRun) {
 		if err != nil {
 			return err
 		}
+		orphaned := i.orphanedClaims.listProposals(i.correctChain.Load())
 		for _, run := range runs {
-			attackerCount := run.countAttackers(eliminations)
+			attackerCount := run.countAttackers(eliminations, orphaned)
 			i.logger.Info("counted a prover's jobs",
 				"name", run.name, "started", run.startedCount, "lost", run.lostCount, "attackers", attackerCount)
 			if run.startedCount-run.lostCount > attackerCount {
@@ -99,11 +104,60 @@ func (i *injector) checkJobCounts(runs map[int]proverRun) {
 }
 
 // countAttackers includes one more epoch on each side, because attackWithBranch can be convicted in either of two.
-func (r proverRun) countAttackers(eliminations []protocol.Elimination) (count int) {
+//
+// A revocation orphans wrong claims and eliminates nobody. A running prover counts its jobs against them as lost, but
+// one that has ended cannot. So their backers count too, up to the number of attackers that the process left open.
+func (r proverRun) countAttackers(eliminations []protocol.Elimination, orphaned []protocol.Event) int {
+	counted := map[protocol.Address]bool{}
+	eliminatedCount := 0
 	for _, elimination := range eliminations {
 		if elimination.Epoch+1 >= r.firstEpoch && elimination.Epoch <= r.lastEpoch+1 {
-			count++
+			counted[elimination.Account] = true
+			eliminatedCount++
 		}
 	}
-	return count
+	orphanedCount := 0
+	for _, proposal := range orphaned {
+		if proposal.Epoch >= r.firstEpoch && proposal.Epoch <= r.lastEpoch && !counted[proposal.Account] {
+			counted[proposal.Account] = true
+			orphanedCount++
+		}
+	}
+	return eliminatedCount + min(orphanedCount, r.openCount)
+}
+
+// orphanedClaims follows the events for the proposals of orphaned claims. It is safe for concurrent use.
+type orphanedClaims struct {
+	mutex sync.Mutex
+	// pending holds the proposals of each claim until its removal.
+	pending  map[protocol.Hash][]protocol.Event
+	orphaned []protocol.Event
+}
+
+func (o *orphanedClaims) observeEvent(event protocol.Event) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.pending == nil {
+		o.pending = map[protocol.Hash][]protocol.Event{}
+	}
+	if event.Kind == protocol.EventProposed {
+		o.pending[event.ClaimID] = append(o.pending[event.ClaimID], event)
+	} else if event.Kind == protocol.EventRemoved {
+		for _, id := range event.ClaimIDs {
+			if event.Status == protocol.StatusOrphaned {
+				o.orphaned = append(o.orphaned, o.pending[id]...)
+			}
+			delete(o.pending, id)
+		}
+	}
+}
+
+// listProposals returns those of wrong children of correct claims. A conviction orphans no such claim.
+func (o *orphanedClaims) listProposals(chain *agent.Chain) []protocol.Event {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(o.orphaned), func(proposal protocol.Event) bool {
+		correct := chain.FindClaim(proposal.Epoch)
+		return correct == nil || proposal.Parent != correct.Parent || proposal.ClaimID == correct.ID
+	})
 }

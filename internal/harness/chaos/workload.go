@@ -28,7 +28,8 @@ type workload struct {
 	// lastEvents maps each event kind to its latest event.
 	lastEvents sync.Map
 	// correctChain holds the correct claim of each epoch up to a recently sealed one. It is never nil.
-	correctChain atomic.Pointer[agent.Chain]
+	correctChain   atomic.Pointer[agent.Chain]
+	orphanedClaims orphanedClaims
 	// isLoneAttack limits each new epoch to one wrong claim, which nobody but the honest agents then opposes.
 	isLoneAttack atomic.Bool
 	// acknowledgedSendTime is the time at which a recently acknowledged submission was first sent.
@@ -168,6 +169,7 @@ func (w *workload) followEvents(ctx context.Context) error {
 		}
 		for _, event := range update.Items {
 			w.lastEvents.Store(event.Kind, event)
+			w.orphanedClaims.observeEvent(event)
 			w.recordDelivery(history.Delivery{Session: "StreamEvents", Cursor: new(protocol.Uint64(1)), Event: &event})
 		}
 	}
