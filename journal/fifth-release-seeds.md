@@ -10,8 +10,7 @@ posted one in epoch 4. Both provers started a job against each, and their proces
 down, the revocation orphaned both claims, so neither identity was eliminated. A running prover would have counted those two jobs as
 lost. The checker has no such count from a process that has ended.
 
-It is not fixed. The checker should count the backers of wrong claims that a revocation has orphaned as attackers, and a model other than
-its author has to check that it stays as strict.
+[prover-sessions.md](prover-sessions.md#seed-510007) has the checker's fix.
 
 The 158 reproductions of earlier bugs ran once on the same commit. 153 passed, including the three for a monitor that never reached the
 newest game, a deposit on an L1 node with expired history, and a leader with slow links. The other five are the known issues KJ6, KJ59,

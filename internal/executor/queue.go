@@ -45,6 +45,7 @@ type queue struct {
 	// guestCalls holds the open calls of each guest that has one.
 	guestCalls map[protocol.Address][]*call
 	reads      readQueue
+	sessions   sessionList
 	// ownTurn is the turn of the last call of the deployment's provers.
 	ownTurn uint64
 }

@@ -55,6 +55,9 @@ type Observer interface {
 	// ObserveProgress is called only for an executor without Info.Fleet.
 	ObserveProgress(id uint64, progress Progress)
 	ObserveOutcomes(outcomes []Outcome)
+	// ObserveLeader gets the epoch and segment of each required job of the prover that the others follow. That is nil
+	// for the leader itself. It is called only for an executor with Info.Fleet.
+	ObserveLeader(jobs map[[2]protocol.Uint64]bool)
 }
 
 // RunSession performs requests until ctx ends or the executor is lost, with all jobs that have no outcome. An executor
@@ -99,6 +102,9 @@ func (c *Client) streamRequests(ctx context.Context, requests *mailbox.Mailbox[R
 		if len(update.GetOutcomes()) > 0 {
 			observer.ObserveOutcomes(c.decodeOutcomes(update.GetOutcomes()))
 		}
+		if update.GetLeader() != nil {
+			observer.ObserveLeader(decodeLeader(update.GetLeader()))
+		}
 		watchdog.Reset(c.minTimeout)
 	}
 }
@@ -129,6 +135,17 @@ func encodeRequest(request Request) *queuepb.Request {
 		encoded.Job = encodeJob(request.Job, request.NoWait)
 	}
 	return encoded
+}
+
+func decodeLeader(leader *queuepb.Leader) map[[2]protocol.Uint64]bool {
+	if !leader.GetIsOtherSession() {
+		return nil
+	}
+	jobs := map[[2]protocol.Uint64]bool{}
+	for _, job := range leader.GetSegments() {
+		jobs[[2]protocol.Uint64{protocol.Uint64(job.GetEpoch()), protocol.Uint64(job.GetSegment())}] = true
+	}
+	return jobs
 }
 
 func (c *Client) decodeOutcomes(messages []*queuepb.Outcome) []Outcome {

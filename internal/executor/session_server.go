@@ -45,6 +45,8 @@ type session struct {
 	outcomes  chan []*queuepb.Outcome
 	// openCount counts the jobs whose outcome has not been sent, so it bounds the memory of all three.
 	openCount atomic.Int64
+	// leaderVersion is the sessionList's version that the prover knows.
+	leaderVersion uint64
 }
 
 // endedJob is an unsigned result, or an error.
@@ -67,22 +69,27 @@ func newSession(h *handler) *session {
 // OpenSession implements queuepb.QueueServer.
 func (q queueService) OpenSession(stream queuepb.Queue_OpenSessionServer) error {
 	s := newSession(q.handler)
+	s.queue.update(func(time.Time) { s.queue.sessions.add(s) })
 	defer s.abandonCalls()
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	go func() { cancel(s.receiveRequests(stream)) }()
 	go s.signReceipts(ctx)
-	ticks := time.Tick(heartbeatInterval)
-	for update := (&queuepb.Update{Heartbeat: s.buildHeartbeat()}); ; {
-		if err := stream.Send(update); err != nil {
-			return err
+	heartbeats, leaderChecks := time.Tick(heartbeatInterval), time.Tick(leaderInterval)
+	for update := (&queuepb.Update{Heartbeat: s.buildHeartbeat(), Leader: s.describeNewLeader()}); ; {
+		if update.Heartbeat != nil || update.Leader != nil || update.Outcomes != nil {
+			if err := stream.Send(update); err != nil {
+				return err
+			}
 		}
+		update = new(queuepb.Update)
 		select {
-		case outcomes := <-s.outcomes:
-			s.openCount.Add(-int64(len(outcomes)))
-			update = &queuepb.Update{Outcomes: outcomes}
-		case <-ticks:
-			update = &queuepb.Update{Heartbeat: s.buildHeartbeat()}
+		case update.Outcomes = <-s.outcomes:
+			s.openCount.Add(-int64(len(update.Outcomes)))
+		case <-heartbeats:
+			update.Heartbeat = s.buildHeartbeat()
+		case <-leaderChecks:
+			update.Leader = s.describeNewLeader()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -129,6 +136,7 @@ func (s *session) applyRequest(now time.Time, request *queuepb.Request) {
 	if previous != nil {
 		s.openCount.Add(-1)
 		s.queue.removeCall(previous)
+		s.recordChange(previous)
 	}
 }
 
@@ -139,6 +147,7 @@ func (s *session) openCall(now time.Time, request *queuepb.Request) {
 	c := describeCall(ownProvers, request)
 	c.onFinish = func() {
 		delete(s.calls, id)
+		s.recordChange(c)
 		s.endedJobs.Put(endedJob{
 			id: id, job: job, rank: c.rank, postRoot: c.entry.job.PostRoot, err: c.entry.job.Err,
 			duration: time.Since(c.entry.queueTime),
@@ -156,6 +165,7 @@ func (s *session) openCall(now time.Time, request *queuepb.Request) {
 		return
 	}
 	s.calls[id] = c
+	s.recordChange(c)
 }
 
 func (s *session) abandonCalls() {
@@ -164,6 +174,7 @@ func (s *session) abandonCalls() {
 			s.queue.abandonCall(c)
 		}
 		s.calls = nil
+		s.queue.sessions.remove(s)
 	})
 }
 

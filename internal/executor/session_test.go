@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"net"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,6 +27,7 @@ type testSession struct {
 	*mailbox.Mailbox[Request]
 	info     atomic.Pointer[Info]
 	infoErr  atomic.Pointer[error]
+	leader   atomic.Pointer[map[[2]protocol.Uint64]bool]
 	outcomes chan Outcome
 	stop     func()
 	ended    chan error
@@ -40,6 +42,8 @@ func (s *testSession) ObserveInfo(info Info, err error) {
 }
 
 func (*testSession) ObserveProgress(uint64, Progress) {}
+
+func (s *testSession) ObserveLeader(jobs map[[2]protocol.Uint64]bool) { s.leader.Store(&jobs) }
 
 func (s *testSession) ObserveOutcomes(outcomes []Outcome) {
 	for _, outcome := range outcomes {
@@ -167,6 +171,26 @@ func TestWithdrawalEndsAnAbandonedJobAtOnceButNotThatOfAnotherProver(t *testing.
 			require.Zero(t, sessions[1+index].openCount.Load())
 		}
 	})
+}
+
+func TestLaterSessionsLearnTheRequiredJobsOfTheOldest(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.config.ProofCost = maxProofCost
+	f.startExecutor(t)
+	waitForLeader := func(s *testSession, expected map[[2]protocol.Uint64]bool) {
+		require.Eventually(t, func() bool { return reflect.DeepEqual(s.leader.Load(), &expected) },
+			rolluptest.Timeout, rolluptest.PollInterval)
+	}
+	first := startSession(t, f.client, Request{ID: 1, Job: f.newJob(0), Purpose: PurposeOptional})
+	waitForLeader(first, nil)
+	second := startSession(t, f.client, Request{ID: 1, Job: f.newJob(2), Purpose: PurposeRequired})
+	first.Put(Request{ID: 2, Job: f.newJob(1), Purpose: PurposeRequired})
+	waitForLeader(second, map[[2]protocol.Uint64]bool{{f.seal.Epoch, 1}: true})
+	first.Put(Request{ID: 2, IsWithdrawn: true})
+	waitForLeader(second, map[[2]protocol.Uint64]bool{})
+	first.stop()
+	waitForLeader(second, nil)
 }
 
 func TestGuestGetsNoReceiptFromTheProofOfASession(t *testing.T) {

@@ -68,6 +68,9 @@ func (a *attempt) changeCounts(delta int) {
 // release forgets an attempt that has ended.
 func (a *attempt) release() {
 	a.job.attempts = slices.DeleteFunc(a.job.attempts, func(other *attempt) bool { return other == a })
+	if !a.noWait && !slices.Contains(a.job.formerMembers, a.member) {
+		a.job.formerMembers = append(a.job.formerMembers, a.member)
+	}
 	delete(a.member.attempts, a.id)
 	a.changeCounts(-1)
 	a.setStalled(false)
@@ -100,7 +103,7 @@ func (a *attempt) getProgress() executor.Progress {
 }
 
 // isReliable reports whether the job needs no further attempt. A job in another queue also goes to the first planner,
-// unless that has it or has failed it.
+// unless that has or has had it: a faulty planner could otherwise take the job back forever.
 func (a *attempt) isReliable() bool {
 	if a.isStalled || a.progress.Stage == executor.StageQueued {
 		return false
@@ -109,8 +112,7 @@ func (a *attempt) isReliable() bool {
 	if first == nil || first == a.member || !a.member.hasQueue() {
 		return true
 	}
-	_, hasFailed := a.job.retryTimes[first]
-	return hasFailed || !first.hasRoom() || a.job.findAttempt(first) != nil
+	return slices.Contains(a.job.formerMembers, first) || !first.hasRoom() || a.job.findAttempt(first) != nil
 }
 
 // isAdvancing reports whether a reliable attempt has made progress since its start.

@@ -33,6 +33,8 @@ type poolJob struct {
 	// turn orders the equally urgent jobs.
 	turn     uint64
 	attempts []*attempt
+	// formerMembers holds the executors in whose queue the job has been.
+	formerMembers []*member
 	// busy holds the executors that had no slot in the current offer.
 	busy []*member
 	// retryTimes maps each executor that has failed the job to the earliest time of its next offer.

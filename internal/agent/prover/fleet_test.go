@@ -156,6 +156,23 @@ func TestJobsReturnToThePlannerAfterItsPause(t *testing.T) {
 	}
 }
 
+// Each return would restart the time after which the job is overdue.
+func TestJobDoesNotReturnToAPlannerThatKeepsResigning(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		planner := f.startFleet(t)
+		planner.slotCount, planner.reportsWorkInQueue = 0, true
+		go func() {
+			for service.Sleep(t.Context(), proofCost/2) {
+				planner.setFleetSlots(2)
+				service.Sleep(t.Context(), time.Second)
+				planner.setFleetSlots(6)
+			}
+		}()
+		require.Less(t, f.proveSegments(t, 1, f.pool), 2*proofCost)
+	})
+}
+
 func TestStuckPlannerGetsNoJobBackDuringABacklog(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
@@ -178,9 +195,9 @@ func TestStartingProverWaitsBrieflyForTheOldestPlanner(t *testing.T) {
 				restarted.addMember(m.address, lateClient{m.client, delay * time.Duration(index/2)})
 			}
 			go func() { _ = restarted.run(t.Context()) }()
-			<-restarted.capacityChanged
+			<-restarted.changed
 			for restarted.getCapacity().SlotCount == 0 {
-				<-restarted.capacityChanged
+				<-restarted.changed
 			}
 			before := f.executors[expectedIndex].jobCount.Load()
 			f.proveSegments(t, 1, restarted)

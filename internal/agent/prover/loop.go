@@ -23,6 +23,7 @@ func (p *prover) runSchedule(ctx context.Context) error {
 			p.schedule.ReviewRules(p.pool.isReceiptUsable)
 		}
 		p.schedule.SetCapacity(p.pool.getCapacity())
+		p.schedule.SetLeaderJobs(p.pool.getLeaderJobs())
 		p.startActions(ctx, p.schedule.Plan())
 		p.status.Store(new(p.schedule.GetStatus()))
 		select {
@@ -34,7 +35,7 @@ func (p *prover) runSchedule(ctx context.Context) error {
 		case <-p.endedJobs.Ready():
 			p.finishJobs()
 		case <-viewChanged:
-		case <-p.pool.capacityChanged:
+		case <-p.pool.changed:
 		case <-ctx.Done():
 		}
 	}

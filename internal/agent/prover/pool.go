@@ -42,9 +42,10 @@ type member struct {
 	client  executorClient
 
 	// requests belongs to the current session, and unsent waits for sendRequests.
-	requests *mailbox.Mailbox[executor.Request]
-	unsent   []executor.Request
-	info     executor.Info
+	requests   *mailbox.Mailbox[executor.Request]
+	unsent     []executor.Request
+	info       executor.Info
+	leaderJobs schedule.LeaderJobs
 	// err is why the executor gets no jobs, or nil.
 	err error
 	// isPlanner is set if the executor gets every job, because it reaches the slots of the others.
@@ -87,10 +88,11 @@ type pool struct {
 	config *Config
 	domain *protocol.Domain
 	// getRules returns the rules in force.
-	getRules        func() *protocol.Rules
-	logger          *slog.Logger
-	members         []*member
-	capacityChanged chan struct{}
+	getRules func() *protocol.Rules
+	logger   *slog.Logger
+	members  []*member
+	// changed holds a value after a change of the capacity or of the leader's jobs.
+	changed chan struct{}
 	// reportContradiction receives the epoch of a correctly signed receipt that has another post-root than its job.
 	reportContradiction func(epoch protocol.Uint64)
 	// fatalErrors ends run.
@@ -113,7 +115,7 @@ type pool struct {
 
 func newPool(config *Config, domain *protocol.Domain, getRules func() *protocol.Rules, logger *slog.Logger) *pool {
 	return &pool{
-		config: config, domain: domain, getRules: getRules, logger: logger, capacityChanged: make(chan struct{}, 1),
+		config: config, domain: domain, getRules: getRules, logger: logger, changed: make(chan struct{}, 1),
 		reportContradiction: func(protocol.Uint64) {}, fatalErrors: make(chan error, 1), isStarting: true,
 		jobs: map[*poolJob]bool{}, placements: map[executor.Job]*placement{},
 	}
@@ -186,11 +188,33 @@ func (p *pool) rankMembers() {
 	}
 	if capacity := p.computeCapacity(); capacity != p.capacity {
 		p.capacity = capacity
-		select {
-		case p.capacityChanged <- struct{}{}:
-		default:
-		}
+		p.notifySchedule()
 	}
+}
+
+func (p *pool) notifySchedule() {
+	select {
+	case p.changed <- struct{}{}:
+	default:
+	}
+}
+
+// ObserveLeader implements executor.Observer.
+func (m *member) ObserveLeader(jobs map[[2]protocol.Uint64]bool) {
+	m.pool.mutex.Lock()
+	defer m.pool.mutex.Unlock()
+	m.leaderJobs = jobs
+	m.pool.notifySchedule()
+}
+
+// getLeaderJobs returns those of the first planner. The caller must not modify them.
+func (p *pool) getLeaderJobs() schedule.LeaderJobs {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.firstPlanner == nil {
+		return nil
+	}
+	return p.firstPlanner.leaderJobs
 }
 
 // listRing returns the usable executors in the order in which a segment tries them. It requires the mutex.

@@ -217,7 +217,7 @@ type ProveRequest struct {
 	// Prove a segment whose blocks are final, store the result and sign nothing. The job that differs only in its seal
 	// then checks that result against the seal, and signs it. Jobs with a seal preempt this one.
 	BeforeSeal bool `protobuf:"varint,7,opt,name=before_seal,json=beforeSeal,proto3" json:"before_seal,omitempty"`
-	// With before_seal: another executor has the same job, so every other job of the deployment preempts this one.
+	// With before_seal: another executor has the same job. Only earlier releases set it, and it may be ignored.
 	IsBackup      bool `protobuf:"varint,8,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -194,8 +194,10 @@ func (x *Request) GetDueEpoch() uint64 {
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first update has a heartbeat, and another follows every 200 ms.
-	Heartbeat     *Heartbeat `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Outcomes      []*Outcome `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Heartbeat *Heartbeat `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Outcomes  []*Outcome `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// It is set after a change.
+	Leader        *Leader `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,119 @@ func (x *Update) GetOutcomes() []*Outcome {
 	return nil
 }
 
+func (x *Update) GetLeader() *Leader {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
+// Leader describes the oldest session. The other provers prefer its jobs, so that all choose the same segments.
+type Leader struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IsOtherSession bool                   `protobuf:"varint,1,opt,name=is_other_session,json=isOtherSession,proto3" json:"is_other_session,omitempty"`
+	// Its unfinished jobs with PURPOSE_REQUIRED, if it is another session.
+	Segments      []*Segment `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leader) Reset() {
+	*x = Leader{}
+	mi := &file_executor_queuepb_queue_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leader) ProtoMessage() {}
+
+func (x *Leader) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_queuepb_queue_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leader.ProtoReflect.Descriptor instead.
+func (*Leader) Descriptor() ([]byte, []int) {
+	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Leader) GetIsOtherSession() bool {
+	if x != nil {
+		return x.IsOtherSession
+	}
+	return false
+}
+
+func (x *Leader) GetSegments() []*Segment {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+type Segment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Segment       uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Segment) Reset() {
+	*x = Segment{}
+	mi := &file_executor_queuepb_queue_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Segment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Segment) ProtoMessage() {}
+
+func (x *Segment) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_queuepb_queue_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Segment.ProtoReflect.Descriptor instead.
+func (*Segment) Descriptor() ([]byte, []int) {
+	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Segment) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Segment) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
 type Heartbeat struct {
 	state protoimpl.MessageState      `protogen:"open.v1"`
 	Info  *executorpb.GetInfoResponse `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
@@ -258,7 +373,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_executor_queuepb_queue_proto_msgTypes[3]
+	mi := &file_executor_queuepb_queue_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +385,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_queuepb_queue_proto_msgTypes[3]
+	mi := &file_executor_queuepb_queue_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +398,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{3}
+	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heartbeat) GetInfo() *executorpb.GetInfoResponse {
@@ -330,7 +445,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_executor_queuepb_queue_proto_msgTypes[4]
+	mi := &file_executor_queuepb_queue_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +457,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_queuepb_queue_proto_msgTypes[4]
+	mi := &file_executor_queuepb_queue_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +470,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{4}
+	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -404,10 +519,17 @@ const file_executor_queuepb_queue_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x03job\x18\x02 \x01(\v2!.arbiter.executor.v2.ProveRequestR\x03job\x123\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x19.arbiter.queue.v1.PurposeR\apurpose\x12\x1b\n" +
-	"\tdue_epoch\x18\x04 \x01(\x04R\bdueEpoch\"z\n" +
+	"\tdue_epoch\x18\x04 \x01(\x04R\bdueEpoch\"\xac\x01\n" +
 	"\x06Update\x129\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1b.arbiter.queue.v1.HeartbeatR\theartbeat\x125\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x19.arbiter.queue.v1.OutcomeR\boutcomes\"\xc3\x01\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x19.arbiter.queue.v1.OutcomeR\boutcomes\x120\n" +
+	"\x06leader\x18\x03 \x01(\v2\x18.arbiter.queue.v1.LeaderR\x06leader\"i\n" +
+	"\x06Leader\x12(\n" +
+	"\x10is_other_session\x18\x01 \x01(\bR\x0eisOtherSession\x125\n" +
+	"\bsegments\x18\x02 \x03(\v2\x19.arbiter.queue.v1.SegmentR\bsegments\"9\n" +
+	"\aSegment\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\x04R\asegment\"\xc3\x01\n" +
 	"\tHeartbeat\x128\n" +
 	"\x04info\x18\x01 \x01(\v2$.arbiter.executor.v2.GetInfoResponseR\x04info\x12\x1d\n" +
 	"\n" +
@@ -442,35 +564,39 @@ func file_executor_queuepb_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_executor_queuepb_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_executor_queuepb_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_executor_queuepb_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_executor_queuepb_queue_proto_goTypes = []any{
 	(Purpose)(0),                       // 0: arbiter.queue.v1.Purpose
 	(*Requests)(nil),                   // 1: arbiter.queue.v1.Requests
 	(*Request)(nil),                    // 2: arbiter.queue.v1.Request
 	(*Update)(nil),                     // 3: arbiter.queue.v1.Update
-	(*Heartbeat)(nil),                  // 4: arbiter.queue.v1.Heartbeat
-	(*Outcome)(nil),                    // 5: arbiter.queue.v1.Outcome
-	(*executorpb.ProveRequest)(nil),    // 6: arbiter.executor.v2.ProveRequest
-	(*executorpb.GetInfoResponse)(nil), // 7: arbiter.executor.v2.GetInfoResponse
-	(*executorpb.Progress)(nil),        // 8: arbiter.executor.v2.Progress
-	(*executorpb.Proof)(nil),           // 9: arbiter.executor.v2.Proof
+	(*Leader)(nil),                     // 4: arbiter.queue.v1.Leader
+	(*Segment)(nil),                    // 5: arbiter.queue.v1.Segment
+	(*Heartbeat)(nil),                  // 6: arbiter.queue.v1.Heartbeat
+	(*Outcome)(nil),                    // 7: arbiter.queue.v1.Outcome
+	(*executorpb.ProveRequest)(nil),    // 8: arbiter.executor.v2.ProveRequest
+	(*executorpb.GetInfoResponse)(nil), // 9: arbiter.executor.v2.GetInfoResponse
+	(*executorpb.Progress)(nil),        // 10: arbiter.executor.v2.Progress
+	(*executorpb.Proof)(nil),           // 11: arbiter.executor.v2.Proof
 }
 var file_executor_queuepb_queue_proto_depIdxs = []int32{
-	2, // 0: arbiter.queue.v1.Requests.requests:type_name -> arbiter.queue.v1.Request
-	6, // 1: arbiter.queue.v1.Request.job:type_name -> arbiter.executor.v2.ProveRequest
-	0, // 2: arbiter.queue.v1.Request.purpose:type_name -> arbiter.queue.v1.Purpose
-	4, // 3: arbiter.queue.v1.Update.heartbeat:type_name -> arbiter.queue.v1.Heartbeat
-	5, // 4: arbiter.queue.v1.Update.outcomes:type_name -> arbiter.queue.v1.Outcome
-	7, // 5: arbiter.queue.v1.Heartbeat.info:type_name -> arbiter.executor.v2.GetInfoResponse
-	8, // 6: arbiter.queue.v1.Heartbeat.progress:type_name -> arbiter.executor.v2.Progress
-	9, // 7: arbiter.queue.v1.Outcome.proof:type_name -> arbiter.executor.v2.Proof
-	1, // 8: arbiter.queue.v1.Queue.OpenSession:input_type -> arbiter.queue.v1.Requests
-	3, // 9: arbiter.queue.v1.Queue.OpenSession:output_type -> arbiter.queue.v1.Update
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: arbiter.queue.v1.Requests.requests:type_name -> arbiter.queue.v1.Request
+	8,  // 1: arbiter.queue.v1.Request.job:type_name -> arbiter.executor.v2.ProveRequest
+	0,  // 2: arbiter.queue.v1.Request.purpose:type_name -> arbiter.queue.v1.Purpose
+	6,  // 3: arbiter.queue.v1.Update.heartbeat:type_name -> arbiter.queue.v1.Heartbeat
+	7,  // 4: arbiter.queue.v1.Update.outcomes:type_name -> arbiter.queue.v1.Outcome
+	4,  // 5: arbiter.queue.v1.Update.leader:type_name -> arbiter.queue.v1.Leader
+	5,  // 6: arbiter.queue.v1.Leader.segments:type_name -> arbiter.queue.v1.Segment
+	9,  // 7: arbiter.queue.v1.Heartbeat.info:type_name -> arbiter.executor.v2.GetInfoResponse
+	10, // 8: arbiter.queue.v1.Heartbeat.progress:type_name -> arbiter.executor.v2.Progress
+	11, // 9: arbiter.queue.v1.Outcome.proof:type_name -> arbiter.executor.v2.Proof
+	1,  // 10: arbiter.queue.v1.Queue.OpenSession:input_type -> arbiter.queue.v1.Requests
+	3,  // 11: arbiter.queue.v1.Queue.OpenSession:output_type -> arbiter.queue.v1.Update
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_executor_queuepb_queue_proto_init() }
@@ -484,7 +610,7 @@ func file_executor_queuepb_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_executor_queuepb_queue_proto_rawDesc), len(file_executor_queuepb_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -140,9 +140,10 @@ func (o *orphanedClaims) observeEvent(event protocol.Event) {
 	if o.pending == nil {
 		o.pending = map[protocol.Hash][]protocol.Event{}
 	}
-	if event.Kind == protocol.EventProposed {
+	switch event.Kind {
+	case protocol.EventProposed:
 		o.pending[event.ClaimID] = append(o.pending[event.ClaimID], event)
-	} else if event.Kind == protocol.EventRemoved {
+	case protocol.EventRemoved:
 		for _, id := range event.ClaimIDs {
 			if event.Status == protocol.StatusOrphaned {
 				o.orphaned = append(o.orphaned, o.pending[id]...)

@@ -115,6 +115,9 @@ func (*receiptRecorder) ObserveInfo(executor.Info, error) {}
 // ObserveProgress implements executor.Observer.
 func (*receiptRecorder) ObserveProgress(uint64, executor.Progress) {}
 
+// ObserveLeader implements executor.Observer.
+func (*receiptRecorder) ObserveLeader(map[[2]protocol.Uint64]bool) {}
+
 // ObserveOutcomes implements executor.Observer.
 func (r *receiptRecorder) ObserveOutcomes(outcomes []executor.Outcome) {
 	for _, outcome := range outcomes {

@@ -95,6 +95,9 @@ func (s *Schedule) countUncovered(g *segment, delta int) {
 	if g.dispute.uncoveredCount == 0 {
 		s.faultQueue.addDispute(g.dispute)
 	}
+	if g.uncoveredCount == 0 {
+		g.uncoveredMs = s.nowMs
+	}
 	g.uncoveredCount += delta
 	g.dispute.uncoveredCount += delta
 }

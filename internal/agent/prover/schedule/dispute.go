@@ -30,6 +30,8 @@ type dispute struct {
 	uncoveredCount int
 	// lastTargetMs is the arbiter time at which a segment last got a target.
 	lastTargetMs protocol.Uint64
+	// fullMs is the last arbiter time at which the limit on jobs kept an attacker uncovered.
+	fullMs protocol.Uint64
 
 	// isFallback is set while the claim gets a validity proof because no vanguard endorses it.
 	isFallback bool
@@ -50,6 +52,8 @@ type segment struct {
 	targets []target
 	// uncoveredCount counts the targets whose attacker no job or receipt covers.
 	uncoveredCount int
+	// uncoveredMs is the arbiter time since which uncoveredCount is positive.
+	uncoveredMs protocol.Uint64
 	// proofCount counts the fault proofs in flight, and queuedTargets wait for their end.
 	proofCount    int
 	queuedTargets []target

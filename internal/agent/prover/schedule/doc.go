@@ -9,7 +9,8 @@
 // Room is a free slot if each executor computes whole jobs, and a fault job then runs to its end. Otherwise it is a
 // position in the queue of a planner (package fleet/plan), which splits the jobs and serves the earliest due epoch
 // first. The schedule then also withdraws a fault job whose attackers other jobs cover, and starts few jobs while a
-// flood of claims is arriving before its deadline.
+// flood of claims is arriving before its deadline. Of the provers that share a planner, all but one prefer the segments
+// that this leader has chosen. They wait followDelayMs for its choice, which counts toward P below.
 //
 // The bounds below are those of one prover. They assume that it backs the correct chain, that no job fails, and that no
 // other prover gives its slots different jobs. N counts the attackers, S the segments and C the slots. W is the window,

@@ -3,6 +3,8 @@ package schedule
 import (
 	"cmp"
 	"slices"
+
+	"arbiter/protocol"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	floodPauseMs = 300
 	// slotsPerFloodJob is about how many slots one split proof keeps busy from its start to its end.
 	slotsPerFloodJob = 12
+	// followDelayMs is the arbiter time that the leader has to choose a job. It is what a hung leader costs.
+	followDelayMs = 300
 )
 
 // planQueuedJobs is planJobs for an executor that has a queue. That executor assigns the slots, so a job never has to
@@ -22,9 +26,12 @@ func (s *Schedule) planQueuedJobs() {
 			s.actions.Promotions = append(s.actions.Promotions, Promotion{Job: job, Urgency: urgency})
 		}
 	}
-	for d := s.findUncoveredDispute(); d != nil && s.countRequiredJobs(d) < s.getFaultJobLimit(d); {
-		s.startJob(s.chooseFaultSegment(d), JobFault)
-		d = s.findUncoveredDispute()
+	for d := s.findUncoveredDispute(); d != nil; d = s.findUncoveredDispute() {
+		g := s.chooseQueuedSegment(d)
+		if g == nil {
+			break
+		}
+		s.startJob(g, JobFault)
 	}
 	for d := s.findUnprovenDispute(); d != nil; d = s.findUnprovenDispute() {
 		aheadCount := len(s.runningJobs)
@@ -36,6 +43,34 @@ func (s *Schedule) planQueuedJobs() {
 		}
 		s.startJob(d.getSegment(d.nextSegment), JobValidity)
 	}
+}
+
+// LeaderJobs holds the epoch and segment of each required job of another prover that uses the same planner. It is nil
+// for the prover that the others follow.
+type LeaderJobs map[[2]protocol.Uint64]bool
+
+func (l LeaderJobs) hasJob(g *segment) bool {
+	return l[[2]protocol.Uint64{g.dispute.claim.Epoch, g.index}]
+}
+
+// SetLeaderJobs reports a change of the leader or of its jobs.
+func (s *Schedule) SetLeaderJobs(jobs LeaderJobs) { s.leaderJobs = jobs }
+
+// chooseQueuedSegment returns the segment of the next fault job of d, or nil if that has to wait.
+//
+// Provers see a flood in different batches, and would each choose other segments. So all but one take the leader's, and
+// choose themselves only if it leaves an attacker uncovered for followDelayMs. Each job still covers a new attacker.
+func (s *Schedule) chooseQueuedSegment(d *dispute) *segment {
+	if g := s.chooseFaultSegment(d, s.leaderJobs.hasJob); g != nil {
+		return g
+	}
+	if s.countRequiredJobs(d) >= s.getFaultJobLimit(d) {
+		d.fullMs = s.nowMs
+		return nil
+	}
+	return s.chooseFaultSegment(d, func(g *segment) bool {
+		return s.leaderJobs == nil || s.nowMs >= max(g.uncoveredMs, d.fullMs)+followDelayMs
+	})
 }
 
 // countRequiredJobs returns the number of jobs that the executor serves before a new required job of d.
@@ -61,12 +96,12 @@ func (s *Schedule) getFaultJobLimit(d *dispute) int {
 // cancelRedundantJobs cancels, from the newest, each fault job whose attackers are all eliminated, or covered by
 // another job that is due no later. So every attacker stays covered, and no epoch waits for a later one.
 // A job has no target between a reload and the scan that follows it, and then continues. So does the last job, because
-// it delays nothing and its receipt may serve against the next attacker.
+// it delays nothing and its receipt may serve against the next attacker, and so does one that the leader has too.
 func (s *Schedule) cancelRedundantJobs() {
 	for _, job := range slices.Backward(slices.Clone(s.runningJobs)) {
 		g := job.segment
 		isNeeded := func(t target) bool { return !t.attacker.isEliminated && !t.attacker.hasOtherCover(job) }
-		if len(s.runningJobs) > 1 && job.Kind == JobFault && !s.needsValidity(g.dispute) &&
+		if len(s.runningJobs) > 1 && job.Kind == JobFault && !s.needsValidity(g.dispute) && !s.leaderJobs.hasJob(g) &&
 			len(g.targets) > 0 && !slices.ContainsFunc(g.targets, isNeeded) {
 			s.cancelJob(job)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent/prover/schedule"
+	"arbiter/protocol"
 )
 
 // splitMs is the time from a wrong proposal to the commit of its proof, on 21 idle slots.
@@ -116,4 +117,43 @@ func TestOldestEpochDoesNotWaitForAJobThatCoversItsAttackerLater(t *testing.T) {
 	s.advanceTime(startupMs)
 	s.proposeWrongClaim(attacker, 3, 0)
 	require.LessOrEqual(t, s.settleEpochs()[0], startupMs+2*splitMs)
+}
+
+func TestFollowerTakesTheSegmentsOfTheLeader(t *testing.T) {
+	s, p := startSimulation(t, threeHosts, 1)
+	var segments []protocol.Uint64
+	s.onJobStart = func(job *schedule.Job) { segments = append(segments, job.Segment) }
+	p.schedule.SetLeaderJobs(schedule.LeaderJobs{})
+	s.advanceTime(s.windowMs)
+	for index, attacker := range s.addAttackers(2) {
+		s.proposeWrongClaim(attacker, 1, 0)
+		s.proposeWrongClaim(attacker, 1, 5+index)
+	}
+	s.advanceTime(heartbeatMs)
+	p.schedule.SetLeaderJobs(schedule.LeaderJobs{{1, 5}: true, {1, 6}: true, {1, 7}: true})
+	s.settleEpochs()
+	require.Equal(t, []protocol.Uint64{5, 6}, segments)
+}
+
+func TestHungLeaderDelaysAllEpochsOnlyOnce(t *testing.T) {
+	measureDelay := func(leaderJobs schedule.LeaderJobs) int {
+		s, p := startSimulation(t, threeHosts, 10)
+		p.schedule.SetLeaderJobs(leaderJobs)
+		s.advanceTime(s.windowMs)
+		for epoch := range 10 {
+			s.postSpreadFaults(1, 1+epoch)
+		}
+		return slices.Max(s.settleEpochs())
+	}
+	require.InDelta(t, measureDelay(nil)+300, measureDelay(schedule.LeaderJobs{}), 2*heartbeatMs)
+}
+
+func TestQueueOfALostPlannerDoesNotHoldBackAnAttackersJob(t *testing.T) {
+	p := parameters{role: vanguardProver, hasFleet: true, slotCount: 8, provesEveryEpoch: true, windowMs: 500}
+	s, honest := startSimulation(t, p, 1)
+	s.advanceTime(s.windowMs)
+	honest.schedule.SetCapacity(schedule.Capacity{SlotCount: 1})
+	s.proposeWrongClaim(s.addAttacker(), 1, s.segmentCount-1)
+	s.advanceTime(heartbeatMs)
+	require.Equal(t, 1, s.jobCounts[schedule.JobFault])
 }

@@ -60,10 +60,11 @@ type Actions struct {
 
 // Schedule is the state of one prover. One goroutine owns it.
 type Schedule struct {
-	options  Options
-	view     agent.View
-	capacity Capacity
-	stream   streamState
+	options    Options
+	view       agent.View
+	capacity   Capacity
+	leaderJobs LeaderJobs
+	stream     streamState
 	// nowMs is the latest known arbiter time.
 	nowMs protocol.Uint64
 

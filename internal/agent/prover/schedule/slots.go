@@ -15,7 +15,7 @@ func (s *Schedule) planJobs() {
 		return
 	}
 	for d := s.findUncoveredDispute(); d != nil && s.acquireFaultSlot(d); d = s.findUncoveredDispute() {
-		s.startJob(s.chooseFaultSegment(d), JobFault)
+		s.startJob(s.chooseFaultSegment(d, func(*segment) bool { return true }), JobFault)
 	}
 	for s.countFreeSlots() > 0 {
 		d := s.findUnprovenDispute()
@@ -63,10 +63,10 @@ func (s *Schedule) acquireFaultSlot(d *dispute) bool {
 	return false
 }
 
-// chooseFaultSegment returns the segment that convicts the most uncovered attackers. Ties go to the first segment
-// after an offset that depends on the beneficiary. So independent provers rarely compute the same receipt, and those of
-// one operator start the same jobs, which their executors merge. A planner merges the jobs of all beneficiaries.
-func (s *Schedule) chooseFaultSegment(d *dispute) *segment {
+// chooseFaultSegment returns the allowed segment that convicts the most uncovered attackers, or nil. Ties go to the
+// first segment after an offset that depends on the beneficiary. So independent provers rarely compute the same
+// receipt, and those of one operator start the same jobs, which their executors merge. A planner merges those of all.
+func (s *Schedule) chooseFaultSegment(d *dispute, isAllowed func(*segment) bool) *segment {
 	offset := protocol.Uint64(binary.BigEndian.Uint32(s.options.Beneficiary[:]))
 	if s.capacity.QueueLength > 0 {
 		offset = 0
@@ -76,6 +76,9 @@ func (s *Schedule) chooseFaultSegment(d *dispute) *segment {
 	}
 	var best *segment
 	for _, g := range d.segments {
+		if g.uncoveredCount == 0 || !isAllowed(g) {
+			continue
+		}
 		if best == nil || g.uncoveredCount > best.uncoveredCount ||
 			(g.uncoveredCount == best.uncoveredCount && getRank(g) < getRank(best)) {
 			best = g
