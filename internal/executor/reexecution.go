@@ -89,7 +89,7 @@ func getSeal(job Job) protocol.Seal {
 func (r *reexecution) replayBlocks(ctx context.Context, assignment worker.Assignment, reportStep func()) error {
 	return r.useWitness(ctx, assignment, func(candidate *chain.Witness) error {
 		reportStep()
-		return candidate.ReplayBlocks(ctx, r.genesis.ChainID, assignment.End, func(int) { reportStep() })
+		return candidate.ReplayBlocks(ctx, assignment.End, func(int) { reportStep() })
 	})
 }
 

@@ -12,11 +12,13 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/harness/withdrawalload"
 	"arbiter/internal/opstack"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/chain"
+	"arbiter/internal/rollup/group"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -245,5 +247,42 @@ func TestPagesOfAnAddressHaveEachOfItsWithdrawalsOnce(t *testing.T) {
 		require.Equal(t, []opstack.IncludedWithdrawal{expected[1], expected[4]}, listWithdrawals(target, limit))
 		require.Equal(t, ofSender, listWithdrawals(sender, limit))
 		require.Empty(t, listWithdrawals(protocol.Address{0xbb}, limit))
+	}
+}
+
+func TestListsOfTransactionsTakeEffectOnceWhileTheSequencerIsLost(t *testing.T) {
+	const count = 6000 // Each worker sends two lists.
+	g, a, b, c := startGroup(t)
+	g.promoteNode(a, group.Promotion{})
+	var sent []withdrawalload.Withdrawal
+	var load errgroup.Group
+	load.Go(func() (err error) {
+		sent, err = withdrawalload.Run(t.Context(), withdrawalload.Options{
+			URLs: []string{a.URL, b.URL, c.URL}, ChainID: a.Domain.ChainID, Funder: a.User, Seed: 1, Count: count,
+		})
+		return err
+	})
+	connection := dialNode(t, b.Node)
+	require.Eventually(t, func() bool {
+		var balance protocol.Amount
+		err := connection.Call(&balance, "eth_getBalance", opstack.MessagePasser, "latest")
+		return err == nil && balance != protocol.Amount{}
+	}, rolluptest.Timeout, rolluptest.PollInterval)
+
+	a.stop()
+
+	require.NoError(t, load.Wait())
+	expected := map[protocol.Hash]bool{}
+	for _, withdrawal := range sent {
+		expected[withdrawal.TransactionHash] = true
+	}
+	for _, m := range []*member{b, c} {
+		logs := callMethod[[]types.Log](t, dialNode(t, m.Node), "eth_getLogs", map[string]any{"fromBlock": "0x0"})
+		require.Len(t, logs, count, m.name)
+		listed := map[protocol.Hash]bool{}
+		for _, log := range logs {
+			listed[log.TxHash] = true
+		}
+		require.Equal(t, expected, listed, m.name)
 	}
 }

@@ -51,7 +51,7 @@ func (w *Witness) ExecuteSpan(ctx context.Context, genesis *protocol.Genesis, sp
 
 // ReplayBlocks executes the transfers of the first count blocks without computing any root, which takes a small part
 // of the time. onBlock receives the number of finished blocks.
-func (w *Witness) ReplayBlocks(ctx context.Context, _ protocol.Uint64, count int, onBlock func(int)) error {
+func (w *Witness) ReplayBlocks(ctx context.Context, count int, onBlock func(int)) error {
 	_, err := w.replayTransfers(ctx, count, onBlock)
 	return err
 }

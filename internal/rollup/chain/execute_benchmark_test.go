@@ -33,7 +33,7 @@ func BenchmarkFullSizeTasks(b *testing.B) {
 	}
 	genesis := &protocol.Genesis{BlocksPerEpoch: blockCount, BlocksPerSegment: blockCount}
 	for name, task := range map[string]func() error{
-		"pass": func() error { return witness.ReplayBlocks(b.Context(), 0, blockCount, func(int) {}) },
+		"pass": func() error { return witness.ReplayBlocks(b.Context(), blockCount, func(int) {}) },
 		"leaf": func() error { return witness.ExecuteSpan(b.Context(), genesis, last, func(*Block) {}) },
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -51,7 +51,7 @@ func TestExecutionLeavesTheWitnessUnchanged(t *testing.T) {
 	require.NoError(t, err)
 	genesis := &protocol.Genesis{ChainID: testChainID, BlocksPerEpoch: 4, BlocksPerSegment: 2}
 	for range 2 {
-		require.NoError(t, witness.ReplayBlocks(t.Context(), testChainID, 2, func(int) {}))
+		require.NoError(t, witness.ReplayBlocks(t.Context(), 2, func(int) {}))
 		postRoot, err := witness.Execute(t.Context(), genesis, fixture.seal, 1, fixture.preRoot)
 		require.NoError(t, err)
 		require.Equal(t, fixture.postRoot, postRoot)

@@ -39,7 +39,8 @@ func newMassExitWitness(b *testing.B, genesis *protocol.Genesis) (*Witness, Span
 		}
 		var messages []*Message
 		for _, index := range random.Perm(senderCount)[:withdrawalCount] {
-			signed := opstack.SignWithdrawal(signers[index], testChainID, nonces[index], recipient, protocol.NewAmount(1))
+			value := protocol.NewAmount(1)
+			signed := opstack.SignWithdrawal(signers[index], testChainID, nonces[index], recipient, value)
 			nonces[index]++
 			message, err := NewMessage(signed, testChainID)
 			require.NoError(b, err)
@@ -68,7 +69,8 @@ func BenchmarkMassExitLeaf(b *testing.B) {
 	for _, body := range original.Bodies {
 		transactions, err := rlp.EncodeToBytes(body.Transactions)
 		require.NoError(b, err)
-		transactionSize, startSize = transactionSize+len(transactions), startSize+len(slices.Concat(body.Start.Nodes...))
+		transactionSize += len(transactions)
+		startSize += len(slices.Concat(body.Start.Nodes...))
 	}
 	b.Logf("bytes: %d of transactions, %d of the segment's nodes, %d of the blocks' nodes",
 		transactionSize, len(slices.Concat(original.Nodes...)), startSize)
