@@ -79,6 +79,9 @@ Executors prefer their own slots, so a run could pass without a worker ever havi
 correct and wrong results, and is incomplete without both. The workers' faults are a schedule of their own behind a flag, which leaves every
 existing seed's faults as they were.
 
+That check failed the first run with all faults (seed 2): no lying worker had reported a result. The likely cause is that other faults had
+stopped the proving meanwhile. The check is unchanged, and the fault now repeats until a liar has had a task.
+
 ## A kept chain on machines that can't copy files
 
 Each host produces the chain alone, from its own configuration. The generated blocks depend on no clock, so three hosts reached the same

@@ -73,12 +73,12 @@ for victim in scheduler prover; do
 	check_delay "$(read_field kill maxExcessDelayMs) + 2000"
 done
 
-# A false receipt would eliminate an honest agent or resolve a wrong root, and both are violations.
 saturated=("${fleet[@]}" --workers 60 --identities 60 --attacked-epochs 2 --window 4s --flood-lead 500ms)
 run_row lies "${saturated[@]}"
 check_delay
 run_row lies-tenth "${saturated[@]}" --lying-workers 6
 check_delay "1.3 * $(read_field lies maxExcessDelayMs)"
+check_field failedJobs == 0 # A prover discards a false receipt, and counts its job as failed.
 
 run_row provers "${saturated[@]}"
 check_delay

@@ -26,7 +26,8 @@ func serveInbox(t *testing.T, inbox *tasklog.Inbox) *grpc.ClientConn {
 	workerpb.RegisterRecordsServer(server, newRecordsService(inbox))
 	go server.Serve(listener) //nolint:errcheck // It returns when the server is stopped.
 	t.Cleanup(server.Stop)
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	connection, err := grpc.NewClient(listener.Addr().String(),
+		grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection

@@ -66,6 +66,7 @@
 //   - faultProofsStarted, validitySegmentsStarted: the jobs of the busiest prover.
 //   - proofsComputed, maxSealToBridgeMs: the proofs that all executors finished, and the delay with the window
 //     included.
+//   - failedJobs: those of all provers, among them each that ended with a false receipt.
 //   - attackProposalsLate: the attackers' proposals that took effect at or after the first deadline.
 //   - floodLeadMs, floodMs: how long before the deadline the flood started, and how long it took.
 //   - logRejections: submissions in the log that the state machine rejected.

@@ -34,6 +34,7 @@ func TestEpochsResolveAlthoughEveryWorkerLies(t *testing.T) {
 		s.SleepingWorkers, s.LyingWorkers, s.Identities, s.Depth, s.UndisputedEpochs = true, 3, 1, 3, 1
 	})
 	require.True(t, report.SleepingWorkers)
+	require.Zero(t, report.FailedJobs)
 	require.Equal(t, 3, report.ResolvedEpochs)
 }
 

@@ -51,6 +51,7 @@ type Report struct {
 	ExecutorSlots int     `json:"executorSlots"`
 
 	ProofsComputed          int     `json:"proofsComputed"`
+	FailedJobs              int     `json:"failedJobs"`
 	MaxSealToBridgeMs       float64 `json:"maxSealToBridgeMs"`
 	Elections               int     `json:"elections"`
 	LogRejections           int     `json:"logRejections"`

@@ -79,6 +79,7 @@ func (r *runner) collectMetrics(ctx context.Context, processes ...*devnet.Proces
 	for _, jobs := range agents.Jobs {
 		faultCount = max(faultCount, jobs.FaultCount)
 		validityCount = max(validityCount, jobs.ValidityCount)
+		r.report.FailedJobs += jobs.FailedCount
 	}
 	r.report.FaultProofsStarted += faultCount
 	r.report.ValiditySegmentsStarted += validityCount

@@ -95,7 +95,14 @@ func (i *injector) replaceAllWorkers(maxLifetime time.Duration, faults ...testwo
 	i.startWorkers(i.workers...)
 }
 
-func (i *injector) runLyingWorker()   { i.replaceAllWorkers(2*i.window, testworker.Lie) }
+// runLyingWorker repeats the fault until a liar has had a task, because another fault can stop all proving meanwhile.
+func (i *injector) runLyingWorker() {
+	initialCount, end := i.wrongTaskCount.Load(), time.Now().Add(i.getTimeout())
+	for i.wrongTaskCount.Load() == initialCount && time.Now().Before(end) && i.ctx.Err() == nil {
+		i.replaceAllWorkers(2*i.window, testworker.Lie)
+	}
+}
+
 func (i *injector) runHangingWorker() { i.replaceAllWorkers(2*i.window, testworker.Hang) }
 func (i *injector) renameFaultyWorkers() {
 	i.replaceAllWorkers(600*time.Millisecond, testworker.Lie, testworker.Hang)

@@ -52,6 +52,7 @@ func (w *workload) countWorkerTasks(ctx context.Context, target *devnet.Process)
 			}
 		}
 		if counts != (history.WorkerTasks{}) {
+			w.wrongTaskCount.Add(int64(counts.WrongCount))
 			w.recorder.Add(history.Record{WorkerTasks: &counts})
 		}
 	}

@@ -34,8 +34,10 @@ type workload struct {
 	isLoneAttack atomic.Bool
 	// acknowledgedSendTime is the time at which a recently acknowledged submission was first sent.
 	acknowledgedSendTime atomic.Int64
-	withdrawals          withdrawals
-	clients              sync.WaitGroup
+	// wrongTaskCount is the number of results that lying workers have reported.
+	wrongTaskCount atomic.Int64
+	withdrawals    withdrawals
+	clients        sync.WaitGroup
 }
 
 // operation is one client's short sequence of calls. It starts on target, and may continue on any replica.
