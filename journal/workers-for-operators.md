@@ -68,6 +68,15 @@ an autoscaler sees.
 
 The first benchmark with three rollup nodes on one host failed once at its start: it took one node's safe epoch for the majority's.
 
+Three errors of measurement showed only at full scale, on a VM with 32 cores:
+
+- With a derived lead of 63 ms, 45 of 60 attackers came after the deadline. The row did a quarter of its work, beside a limit that counted all
+  60. The limit now counts admitted roots, and each row sets its lead and checks that none was rejected.
+- A backlog's table began when the cluster started, 17.7 s before the seal. That diluted the scheduler's mean of 1.48 cores over 56 s instead
+  of 38 s. It now begins at the seal.
+- An executor that did not serve `/tasks` yet was sampled as an earlier release, with counters of zero. The next sample then showed the
+  machine's time since its boot: 283 busy cores.
+
 ## A checker for false receipts
 
 The existing checks would have passed an executor that signs whatever a worker says, as long as a retry succeeds in time: a prover compares

@@ -21,13 +21,15 @@ echo "$core_count cores, sleeping workers, divisor $divisor, seed $ARBITER_SEED"
 fleet=(run --sleeping-workers --executors 3 --rollup-nodes 3 --executor-slots 1 --blocks-per-epoch 3600 --proof-cost 20s)
 depth=$(scale_count 200)
 
-# check_delay LIMIT checks the time from the first deadline to the last root.
+# check_delay LIMIT checks the time from the first deadline to the last root. A row whose attackers came too late has
+# measured a smaller attack.
 check_delay() {
 	check_field maxExcessDelayMs ${1:+'<='} "${1:-}"
 	for field in floodLeadMs floorMs proofCpuSeconds; do check_field $field; done
+	check_field attackProposalsRejected == 0
 }
 
-run_row new-machines "${fleet[@]}" --identities 60 --attacked-epochs "$(scale_count 3)" --window 4s \
+run_row new-machines "${fleet[@]}" --identities 60 --attacked-epochs "$(scale_count 3)" --window 4s --flood-lead 1s \
 	--late-workers "$(scale_count 100)" --fault-delay 2s
 check_field lateWorkersWithTask == "$(scale_count 100)"
 check_field medianStartToFirstTaskMs
@@ -51,7 +53,7 @@ run_row attacked-backlog "${backlog[@]}" --window 12s --identities 1 --undispute
 check_delay '6000 - 500'
 check_field eliminatedIdentities == 1
 
-slow=("${fleet[@]}" --workers 64 --identities 1)
+slow=("${fleet[@]}" --workers 64 --identities 1 --flood-lead 200ms)
 run_row slow "${slow[@]}"
 check_delay
 limit="$(read_field slow maxExcessDelayMs) + 2000"
@@ -65,7 +67,7 @@ run_row churn "${fleet[@]}" --workers "$(scale_count 256)" --identities 60 --att
 check_delay "1.25 * ($(read_field churn floorMs) + 2000) - 2000"
 check_field replacedWorkers
 
-saturated=("${fleet[@]}" --workers 64 --identities 60)
+saturated=("${fleet[@]}" --workers 64 --identities 60 --window 4s --flood-lead 500ms)
 run_row kill "${saturated[@]}"
 check_delay
 for victim in scheduler prover; do

@@ -89,9 +89,9 @@
 // deadline, or with --validity from the last seal.
 //
 //   - floorMs: the least delay that the cost model of --proof-profile permits on all fleetSlots. The fewest proofs that
-//     convict every attacker start with the flood, and share the slots equally. It counts no transfer of data and no
-//     lost host. It is not computed for serial attackers, decoys or --unbonded-proof. For --validity on one host, it
-//     needs --late-prover and no attacker.
+//     convict every admitted attacker start with the flood, and share the slots equally. It counts no transfer of data
+//     and no lost host. It is not computed for serial attackers, decoys or --unbonded-proof. For --validity on one
+//     host, it needs --late-prover and no attacker.
 //   - proofCpuSeconds: the operating system's CPU time of all executors and workers, from when proving could start
 //     until they were idle. It includes prefetching and the check of the cache. timeTable.cpuSeconds lists the tasks
 //     apart. A killed worker takes its last second with it.

@@ -45,3 +45,11 @@ func TestProofsOutlastTheSchedulerTheProverAndTheWorkers(t *testing.T) {
 	})
 	require.Equal(t, 3, report.ReplacedWorkers)
 }
+
+func TestTableOfABacklogStartsAtTheSeal(t *testing.T) {
+	report := runFleetScenario(t, func(s *Scenario) {
+		s.SleepingWorkers, s.ProvesValidity, s.Identities, s.Window = true, true, 0, time.Hour
+	})
+	require.Zero(t, report.TimeTable.StartAtMs)
+	require.Equal(t, 4*2.0, report.TimeTable.CPU.Floor)
+}

@@ -76,7 +76,8 @@ func (r *runner) startJunkBeforeSeal(ctx context.Context) error {
 }
 
 func (r *runner) freezeHostBeforeSeal(ctx context.Context) error {
-	rollup, err := opstack.NewDeploymentClient(r.cluster.GetNetwork().GetRollupURLs(), r.cluster.GetEndpoints().ArbiterCA, &r.cluster.Domain.Genesis)
+	rollup, err := opstack.NewDeploymentClient(
+		r.cluster.GetNetwork().GetRollupURLs(), r.cluster.GetEndpoints().ArbiterCA, &r.cluster.Domain.Genesis)
 	if err != nil {
 		return err
 	}

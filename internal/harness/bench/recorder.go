@@ -20,6 +20,8 @@ type recorder struct {
 	senders map[protocol.Address]bool
 	// acknowledged maps the ID of each accepted submission to its sequence number.
 	acknowledged map[protocol.Hash]protocol.Uint64
+	// claims holds the claim of each accepted proposal.
+	claims map[protocol.Hash]bool
 	// rejectionCounts counts the final rejections by sender.
 	rejectionCounts map[protocol.Address]int
 	clockSamples    []clockSample
@@ -34,7 +36,7 @@ type clockSample struct {
 func newRecorder() *recorder {
 	return &recorder{
 		senders: map[protocol.Address]bool{}, acknowledged: map[protocol.Hash]protocol.Uint64{},
-		rejectionCounts: map[protocol.Address]int{},
+		rejectionCounts: map[protocol.Address]int{}, claims: map[protocol.Hash]bool{},
 	}
 }
 
@@ -50,10 +52,19 @@ func (r *recorder) recordOutcomes(sentAt time.Time, submissions []*protocol.Subm
 			continue
 		}
 		r.acknowledged[outcome.Result.ID] = outcome.Result.Sequence
+		if submissions[index].Propose != nil {
+			r.claims[outcome.Result.ClaimID] = true
+		}
 		if index == 0 {
 			r.clockSamples = append(r.clockSamples, clockSample{sentAt: sentAt, timeMs: outcome.Result.TimeMs})
 		}
 	}
+}
+
+func (r *recorder) hasClaim(id protocol.Hash) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.claims[id]
 }
 
 // estimateLocalTime returns the earliest local time at which arbiter time can reach timeMs. Arbiter time never runs

@@ -54,6 +54,9 @@ func (r *round) reportTimeTable(ctx context.Context) {
 	if r.ProvesValidity || r.deadline.IsZero() {
 		input.ZeroTime, input.ZeroEvent = r.getSealTime(len(r.claims)-1), "the last seal"
 		input.StartTime, input.PathStartTime = r.collectionTime, input.ZeroTime
+		if r.hasLateProver() {
+			input.StartTime = input.ZeroTime
+		}
 	} else {
 		input.ZeroTime, input.ZeroEvent = r.deadline, "the first deadline"
 		input.StartTime = r.getSealTime(0)
@@ -95,10 +98,16 @@ func (r *round) computeFloor(fleet timetable.Fleet, lead time.Duration) timetabl
 	}
 	var faults [][][]int
 	for attackers := range slices.Chunk(r.flood, r.Identities) {
-		segments := make([][]int, len(attackers))
-		for index, attacker := range attackers {
+		var segments [][]int
+		for _, attacker := range attackers {
+			var accepted []int
 			for _, proposal := range attacker.Proposals[:r.RootsPerIdentity] {
-				segments[index] = append(segments[index], proposal.GetFaultSegment())
+				if r.recorder.hasClaim(proposal.ClaimID) { // A root that came too late needs no proof.
+					accepted = append(accepted, proposal.GetFaultSegment())
+				}
+			}
+			if len(accepted) > 0 {
+				segments = append(segments, accepted)
 			}
 		}
 		faults = append(faults, segments)

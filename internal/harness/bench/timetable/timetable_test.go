@@ -171,3 +171,18 @@ func TestCollectorConvertsTheClockOfAnotherMachine(t *testing.T) {
 	require.WithinDuration(t, zeroTime, history.Records[0].EndedAt, pollTimeout)
 	require.Zero(t, history.Records[0].DataAt)
 }
+
+func TestSampleFromBeforeTheTaskRouteIsDiscarded(t *testing.T) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/metrics", func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = writer.Write([]byte("process_cpu_seconds_total 1\n"))
+	})
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	collector := NewCollector([]Source{{Address: server.Listener.Addr().String()}})
+	collector.PollSources(t.Context())
+	require.Len(t, collector.ListHistories()[0].Samples, 1)
+	routes.Handle(tasklog.Path, tasklog.New().NewHandler("executor-1", 1))
+	collector.PollSources(t.Context())
+	require.Len(t, collector.ListHistories()[0].Samples, 1)
+}
