@@ -221,10 +221,14 @@ func (s *Source) obeyOrders(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
-		for ticker := time.Tick(placerTimeout / 6); ctx.Err() == nil; {
+		for ticker := time.Tick(placement.HeartbeatInterval / 2); ctx.Err() == nil; {
 			select {
 			case <-ticker:
-				s.updateMember(func(*member) {})
+				s.updateMember(func(m *member) {
+					if m.leader != nil && m.leader.directive.Transfer.ID != 0 {
+						notify(m.leader.changed)
+					}
+				})
 			case <-ctx.Done():
 			}
 		}

@@ -16,6 +16,8 @@ const (
 	maxFailureCount = 3
 	minRetryDelay   = 100 * time.Millisecond
 	maxRetryDelay   = 5 * time.Second
+	// silenceTimeout is the time without an announcement after which nobody waits for a member's transfer.
+	silenceTimeout = 2 * HeartbeatInterval
 	// transferTimeout is the time after which nobody waits for a transfer. It is the time of a full-size ledger at
 	// 50 Mbit/s. The transfer continues, and the member ends it if its source is too slow.
 	transferTimeout = 11 * time.Second
@@ -53,10 +55,12 @@ type runningTransfer struct {
 	holder *member
 	// deadline is the time after which nobody waits for the transfer.
 	deadline time.Time
+	// contactTime is that of the order, or of the last announcement since.
+	contactTime time.Time
 }
 
 func (t *runningTransfer) isOverdue(now time.Time) bool {
-	return now.After(t.deadline)
+	return now.After(t.deadline) || now.Sub(t.contactTime) > silenceTimeout
 }
 
 // isReliable reports whether others may count on the member's future transfers.

@@ -11,7 +11,8 @@ const (
 	MaxRequestCount = 64
 )
 
-// HeartbeatInterval is the longest time between two directives to a member.
+// HeartbeatInterval is the longest time between two directives to a member, and between two announcements to the
+// placer whose transfer it is running.
 const HeartbeatInterval = time.Second
 
 // Announcement is the complete state of a member.

@@ -64,6 +64,9 @@ func (p *Placer) Announce(id MemberID, host string, announcement Announcement, n
 		p.recordChange(now)
 	}
 	m.Announcement, m.host, m.isStale = announcement, host, true
+	if m.running != nil {
+		m.running.contactTime = now
+	}
 	switch {
 	case !m.IsFollowing:
 		m.running = nil

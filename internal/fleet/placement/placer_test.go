@@ -87,6 +87,20 @@ func TestLostMembersAreReplacedFromTheOtherHolders(t *testing.T) {
 	require.LessOrEqual(t, s.peerSize-peerSize, 10*(ledgerSize+480*blockSize))
 }
 
+func TestMembersThatVanishDuringTheirTransfersAreNotAwaited(t *testing.T) {
+	s := newSimulation(t, 1, 16)
+	for range 8 * time.Second / tick {
+		s.runTick()
+	}
+	for _, c := range s.caches[:5] {
+		c.isSilent, c.isStuck, c.isLost, c.Inventory = true, true, true, nil
+	}
+	duration := 8*time.Second + s.runUntil(func() bool { return s.countHolders(1) > 0 })
+	t.Logf("held after %s; the nodes sent %.2f GB", duration, s.originSize/1e9)
+	require.Less(t, duration, epochOriginTime+silenceTimeout+stallTimeout)
+	require.Less(t, s.originSize, 2.5e9)
+}
+
 func TestNewPlacerContinuesFromTheAnnouncements(t *testing.T) {
 	s := newSimulation(t, 2, 16)
 	s.runUntil(s.isComplete)

@@ -40,6 +40,8 @@ type simulatedCache struct {
 	receivedSize  float64
 	// isSilent sends nothing to its peers, and isStuck never ends a transfer.
 	isSilent, isStuck bool
+	// isLost sends no announcement either.
+	isLost bool
 	// maxEpoch is the last epoch for which it has space, or 0 for all.
 	maxEpoch protocol.Uint64
 }
@@ -134,6 +136,9 @@ func (s *simulation) runTick() {
 			if ordered.IsLedger {
 				c.remainingSize = ledgerSize
 			}
+		}
+		if c.running.ID != 0 && !c.isLost && s.now.Nanosecond() == 0 {
+			s.placer.Announce(c.id, "192.0.2.1", c.Announcement, s.now)
 		}
 		if c.running.ID != 0 && !c.isStuck {
 			loads[getSourceName(c.running)]++

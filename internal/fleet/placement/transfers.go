@@ -56,7 +56,7 @@ func (p *Placer) orderTransfers(now time.Time) {
 		if m.running = r.findSource(missing); m.running != nil {
 			p.lastTransferID++
 			m.running.ID, m.running.Object = p.lastTransferID, missing.Object
-			m.running.deadline = now.Add(transferTimeout)
+			m.running.deadline, m.running.contactTime = now.Add(transferTimeout), now
 			if m.HasStore {
 				m.running.deadline = now.Add(storeTransferTimeout)
 			}
