@@ -47,9 +47,9 @@ func registerDownloads(server *gateway.Server, s *store, limit *bandwidthLimit) 
 		handleBulk("GET /v1/segments"+suffix, download{s, s.encodeSegment})
 	}
 	handleBulk("GET /v1/ledgers/{epoch}", download{s, s.encodeLedger})
-	handleBulk(chain.LedgerPattern, download{s, s.encodeLedger})
+	handleBulk(chain.LedgerPattern, compressResponses(download{s, s.encodeLedger}))
 	chunks := newChunkServer(s)
-	server.HandleDownload(chain.ChunksPattern, limit.wrap(http.HandlerFunc(chunks.serveChunks)))
+	server.HandleDownload(chain.ChunksPattern, limit.wrap(compressResponses(http.HandlerFunc(chunks.serveChunks))))
 	server.Handle("GET /v2/manifests/{epoch}/{segment}/{blocks}", download{s, chunks.encodeManifest})
 	encodeHashes := func(_ context.Context, selected selection) ([]byte, error) {
 		return s.getSegmentHashes(selected.epoch)

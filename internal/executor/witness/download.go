@@ -100,7 +100,11 @@ func (d *downloader) openAny(ctx context.Context, path string, offset int) (repl
 			ctx, cancel := context.WithCancelCause(ctx)
 			detach := context.AfterFunc(undecided, func() { cancel(nil) })
 			defer detach()
-			response, err := d.openResponse(ctx, d.urls[index], path, offset) //nolint:bodyclose // See reply.close.
+			header := http.Header{chain.StartsHeader: {"1"}}
+			if offset > 0 {
+				header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+			}
+			response, err := d.openResponse(ctx, d.urls[index], path, header) //nolint:bodyclose // See reply.close.
 			if err != nil {
 				cancel(nil)
 				if number == 0 && errors.Is(err, errNotFound) {
@@ -123,7 +127,9 @@ func (r reply) close() {
 	r.cancel(nil)
 }
 
-func (d *downloader) openResponse(ctx context.Context, baseURL, path string, offset int) (*http.Response, error) {
+func (d *downloader) openResponse(
+	ctx context.Context, baseURL, path string, header http.Header,
+) (*http.Response, error) {
 	address, err := url.JoinPath(baseURL, path)
 	if err != nil {
 		return nil, err
@@ -132,10 +138,7 @@ func (d *downloader) openResponse(ctx context.Context, baseURL, path string, off
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set(chain.StartsHeader, "1")
-	if offset > 0 {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
-	}
+	request.Header = header
 	response, err := d.client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return nil, failure.Err // The wrapper quotes the URL.

@@ -161,7 +161,7 @@ func TestWorkersGetEachObjectFromTheNodeOnce(t *testing.T) {
 		count += f.requireProofs(t, source)
 	}
 	require.GreaterOrEqual(t, count, (4+2)*testSegmentCount)
-	require.Less(t, f.sumReceivedBytes(placement.SourceRollup), int64(testOriginSize))
+	require.Less(t, f.sumReceivedBytes(placement.SourceRollup), int64(testOriginSize)*3/4, "the node compresses")
 	require.Greater(t, f.sumReceivedBytes(placement.SourcePeer), int64(testOriginSize))
 }
 

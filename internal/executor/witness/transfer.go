@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 
 	"arbiter/internal/fleet/placement"
 	"arbiter/internal/platform/service"
@@ -109,16 +112,27 @@ func (s *Source) copyFromServer(ctx context.Context, order copyOrder, server *do
 	if order.IsLedger {
 		path = chain.FormatLedgerPath(order.Epoch, order.Index)
 	}
+	header := http.Header{}
+	if order.Source == placement.SourceRollup && !s.hasLocalNode() {
+		header.Set("Accept-Encoding", chain.ContentEncoding)
+	}
 	return s.limitTransfer(ctx, order, size, func(ctx context.Context, observe func(int)) error {
-		response, err := server.openResponse(ctx, server.urls[0], path, 0)
+		response, err := server.openResponse(ctx, server.urls[0], path, header)
 		if err != nil {
 			return server.describeError(0, err)
 		}
 		defer response.Body.Close()
-		if err := s.storeBody(order, start, &observedReader{source: response.Body, observe: observe}); err != nil {
+		var body io.Reader = &observedReader{source: response.Body, observe: observe}
+		if response.Header.Get("Content-Encoding") == chain.ContentEncoding {
+			decoder, _ := zstd.NewReader(body, // The options are valid.
+				zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(chain.CompressionWindowSize))
+			defer decoder.Close()
+			body = decoder
+		}
+		if err := s.storeBody(order, start, body); err != nil {
 			return server.describeError(0, err)
 		}
-		_, _ = response.Body.Read(make([]byte, 1)) // The connection is reused only after the end of the body.
+		_, _ = body.Read(make([]byte, 1)) // The connection is reused only after the end of the body.
 		return nil
 	})
 }

@@ -45,6 +45,12 @@ const (
 	ChunksPattern = "GET /v2/chunks/{epoch}/{segment}/{start}/{blocks}"
 )
 
+// A rollup node compresses those two routes if a request's Accept-Encoding is ContentEncoding.
+const (
+	ContentEncoding       = "zstd"
+	CompressionWindowSize = 1 << 20
+)
+
 // FormatManifestPath returns the path of the RLP of a Manifest with blockCount chunks, which may be 0.
 func FormatManifestPath(epoch protocol.Uint64, segment, blockCount int) string {
 	return fmt.Sprintf("/v2/manifests/%d/%d/%d", epoch, segment, blockCount)
