@@ -58,8 +58,10 @@ type entry struct {
 	queueTime time.Time
 	// finished is closed once the job has its outcome.
 	finished chan struct{}
-	// read is the latest read of the job's trace, and nil while the job waits for one.
+	// read is the latest read of the job's trace.
 	read *traceRead
+	// isHandedOver leaves the running tasks to another planner if the job is removed.
+	isHandedOver bool
 	// isRemoved is set once the job has left the planner.
 	isRemoved bool
 
@@ -88,7 +90,7 @@ func (q *queue) addCall(now time.Time, job Job, c *call) error {
 	}
 	e := q.entries[key]
 	// A guest's read of the trace is not repeated, so a more urgent caller starts its own.
-	needsRead := e == nil || (e.read != nil && e.job.Rank.Class == fleet.ClassGuest && c.class != fleet.ClassGuest)
+	needsRead := e == nil || (e.job.Rank.Class == fleet.ClassGuest && c.class != fleet.ClassGuest)
 	if e == nil {
 		e = &entry{key: key, job: q.planner.AddJob(now, job, c.rank), startTime: now, queueTime: now}
 		e.finished = make(chan struct{})
@@ -201,7 +203,11 @@ func (q *queue) removeEntry(e *entry) {
 	e.isRemoved = true
 	e.stopReading()
 	e.forgetAbandonedCall()
-	q.planner.RemoveJob(e.job)
+	if e.isHandedOver {
+		q.planner.HandOverJob(e.job)
+	} else {
+		q.planner.RemoveJob(e.job)
+	}
 	delete(q.entries, e.key)
 	delete(q.entriesByJob, e.job)
 }

@@ -1,10 +1,10 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"arbiter/internal/fleet"
@@ -19,20 +19,11 @@ const (
 	// tracePollInterval is the time between two reads of a segment whose blocks are still arriving.
 	tracePollInterval = 100 * time.Millisecond
 	maxTraceRetry     = 2 * time.Second
-	// maxReadCount limits the reads for the deployment's sealed jobs that have neither ended nor taken traceTimeout.
-	maxReadCount = 4
 	// maxGuestReadCount limits the traces that guests read at once.
 	maxGuestReadCount = 2
 )
 
 var errContradicted = errors.New("the rollup nodes contradict the job's pre-root or seal")
-
-// readQueue holds the deployment's sealed jobs until their traces are read. The queue's mutex guards it.
-type readQueue struct {
-	entries []*entry
-	// readerCount counts the goroutines that take entries.
-	readerCount int
-}
 
 // traceRead is one read for some jobs of one epoch. It ends once none needs it. The queue's mutex guards it.
 type traceRead struct {
@@ -62,11 +53,7 @@ func (q *queue) requestTrace(e *entry) {
 	case e.job.IsBeforeSeal:
 		go q.followSegment(startRead(e), e)
 	default:
-		q.reads.entries = append(q.reads.entries, e)
-		if q.reads.readerCount < maxReadCount {
-			q.reads.readerCount++
-			go q.readQueuedTraces()
-		}
+		q.unreadEntries = append(q.unreadEntries, e)
 	}
 }
 
@@ -79,57 +66,44 @@ func startRead(entries ...*entry) context.Context {
 	return ctx
 }
 
-// readQueuedTraces starts one read after the other. One that is late or has failed continues on its own.
-func (q *queue) readQueuedTraces() {
-	for {
-		ctx, entries := q.takeBatch()
-		if len(entries) == 0 {
-			return
-		}
-		released := make(chan struct{})
-		go q.confirmJobs(ctx, entries, sync.OnceFunc(func() { close(released) }))
-		<-released
-	}
-}
-
-// takeBatch returns the most urgent waiting job, and others of its epoch.
-func (q *queue) takeBatch() (_ context.Context, batch []*entry) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.reads.entries = slices.DeleteFunc(q.reads.entries, func(e *entry) bool { return e.isRemoved })
-	var first *entry
-	for _, e := range q.reads.entries {
-		if first == nil || e.job.Rank.Compare(first.job.Rank) < 0 {
-			first = e
-		}
-	}
-	if first == nil {
-		q.reads.readerCount--
-		return nil, nil
-	}
-	q.reads.entries = slices.DeleteFunc(q.reads.entries, func(e *entry) bool {
-		isTaken := e == first || (e.job.Epoch == first.job.Epoch && len(batch) < opstack.MaxTraceCount-1)
-		if isTaken {
-			batch = append(batch, e)
-		}
-		return isTaken
+// queueReads divides unreadEntries into reads of one epoch each. It requires the mutex.
+func (q *queue) queueReads() {
+	entries := slices.DeleteFunc(q.unreadEntries, func(e *entry) bool { return e.isRemoved })
+	q.unreadEntries = nil
+	slices.SortFunc(entries, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.job.Epoch, b.job.Epoch), a.job.Rank.Compare(b.job.Rank))
 	})
-	return startRead(batch...), batch
+	var reads []queuedRead
+	for len(entries) > 0 {
+		count := 1
+		for count < min(len(entries), opstack.MaxTraceCount) && entries[count].job.Epoch == entries[0].job.Epoch {
+			count++
+		}
+		batch := entries[:count]
+		ctx := startRead(batch...)
+		run := func(release func()) { q.confirmJobs(ctx, batch, release) }
+		reads, entries = append(reads, queuedRead{rank: batch[0].job.Rank, run: run}), entries[count:]
+	}
+	q.reads.addReads(reads)
 }
 
-// confirmJobs repeats a read until each job has a trace or is contradicted. It calls release after the first attempt,
-// and at traceTimeout.
+// confirmJobs repeats a read until each job has a trace or is contradicted. It calls release once the nodes have first
+// answered or at traceTimeout, and before it waits for the mutex.
 func (q *queue) confirmJobs(ctx context.Context, entries []*entry, release func()) {
 	timeout := time.AfterFunc(traceTimeout, func() {
-		q.requestExecution(entries)
 		release()
+		q.requestExecution(entries)
 	})
-	backoff := retry.Backoff{Min: tracePollInterval, Max: maxTraceRetry}
-	for unread := entries; ; {
-		unread = q.readTraces(ctx, unread)
+	endFirstAttempt := func() {
 		timeout.Stop()
 		release()
-		if len(unread) == 0 || !backoff.Wait(ctx) {
+	}
+	defer endFirstAttempt()
+	backoff := retry.Backoff{Min: tracePollInterval, Max: maxTraceRetry}
+	for unread := entries; ctx.Err() == nil; backoff.Wait(ctx) {
+		results := q.readTraces(ctx, unread)
+		endFirstAttempt()
+		if unread = q.applyTraces(unread, results); len(unread) == 0 {
 			return
 		}
 	}
@@ -140,7 +114,7 @@ func (q *queue) confirmGuestJob(ctx context.Context, e *entry) {
 	defer time.AfterFunc(traceTimeout, func() { q.requestExecution(entries) }).Stop()
 	if q.guestReads.Acquire(ctx, 1) == nil {
 		defer q.guestReads.Release(1)
-		q.readTraces(ctx, entries)
+		q.applyTraces(entries, q.readTraces(ctx, entries))
 	}
 }
 
@@ -154,13 +128,16 @@ func (q *queue) requestExecution(entries []*entry) {
 	})
 }
 
-// readTraces makes one attempt, and returns the entries for which another could succeed.
-func (q *queue) readTraces(ctx context.Context, entries []*entry) (unread []*entry) {
+func (q *queue) readTraces(ctx context.Context, entries []*entry) []traceResult {
 	jobs := make([]Job, len(entries))
 	for index, e := range entries {
 		jobs[index] = e.key.job
 	}
-	results := q.traces.readTraces(ctx, jobs)
+	return q.traces.readTraces(ctx, jobs)
+}
+
+// applyTraces returns the entries for which another read could succeed.
+func (q *queue) applyTraces(entries []*entry, results []traceResult) (unread []*entry) {
 	q.update(func(now time.Time) {
 		for index, e := range entries {
 			if !e.isRemoved && !q.applyTrace(now, e, results[index]) {

@@ -29,6 +29,7 @@ type queue struct {
 	// changed holds a value while the planner has an input that it has not planned for.
 	changed    chan struct{}
 	guestReads *semaphore.Weighted
+	reads      readQueue
 	// reporters holds each link that has a pending report. Only run takes the mutex for them: a thousand goroutines
 	// that waited for it would pass it on one by one, which takes seconds on a busy machine.
 	reporters chan *link
@@ -44,8 +45,9 @@ type queue struct {
 	entriesByJob map[*plan.Job]*entry
 	// guestCalls holds the open calls of each guest that has one.
 	guestCalls map[protocol.Address][]*call
-	reads      readQueue
-	sessions   sessionList
+	// unreadEntries holds the sealed jobs that the current update has added.
+	unreadEntries []*entry
+	sessions      sessionList
 	// ownTurn is the turn of the last call of the deployment's provers.
 	ownTurn uint64
 }
@@ -71,6 +73,9 @@ func (q *queue) update(change func(now time.Time)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	change(time.Now())
+	if len(q.unreadEntries) > 0 {
+		q.queueReads()
+	}
 	q.requestPlan()
 }
 

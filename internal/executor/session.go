@@ -37,6 +37,8 @@ type Request struct {
 	// NoWait fails with ErrBusy if the job would have to wait for one of the executor's own slots.
 	NoWait      bool
 	IsWithdrawn bool
+	// IsHandedOver lets the running tasks of a withdrawn job finish, because another planner needs them.
+	IsHandedOver bool
 }
 
 // Outcome is the end of a job. A withdrawn or changed job can have a late one.
@@ -130,7 +132,10 @@ func sendRequests(stream queuepb.Queue_OpenSessionClient, requests *mailbox.Mail
 }
 
 func encodeRequest(request Request) *queuepb.Request {
-	encoded := &queuepb.Request{Id: request.ID, Purpose: request.Purpose, DueEpoch: uint64(request.DueEpoch)}
+	encoded := &queuepb.Request{
+		Id: request.ID, Purpose: request.Purpose, DueEpoch: uint64(request.DueEpoch),
+		IsHandedOver: request.IsHandedOver,
+	}
 	if !request.IsWithdrawn {
 		encoded.Job = encodeJob(request.Job, request.NoWait)
 	}

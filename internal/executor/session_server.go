@@ -132,6 +132,7 @@ func (s *session) applyRequest(now time.Time, request *queuepb.Request) {
 		delete(s.calls, id)
 		// The prover may have requested the job before its restart too.
 		previous.entry.forgetAbandonedCall()
+		previous.entry.isHandedOver = request.GetIsHandedOver()
 	}
 	if previous != nil {
 		s.openCount.Add(-1)

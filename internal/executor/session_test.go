@@ -14,6 +14,7 @@ import (
 	"arbiter/internal/executor/executorpb"
 	"arbiter/internal/executor/queuepb"
 	"arbiter/internal/fleet"
+	"arbiter/internal/fleet/plan"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/mailbox"
 	"arbiter/internal/platform/pki"
@@ -250,14 +251,64 @@ func TestBacklogIsReadInFewBatchesByUrgencyWithoutAnExecution(t *testing.T) {
 			}
 		})
 		synctest.Wait()
+		time.Sleep(readTime)
+		synctest.Wait()
 		s.update(func(time.Time) {
 			for epoch, c := range calls {
-				require.Equal(t, epoch <= maxReadCount, c.entry.read != nil, "epoch %d", epoch)
+				stage, _ := s.planner.GetProgress(c.entry.job)
+				require.Equal(t, epoch > maxReadCount, stage == plan.StageFetching, "epoch %d", epoch)
 			}
 		})
 		time.Sleep(proofTime)
 		require.EqualValues(t, epochCount, s.nodes.readCount.Load())
 		require.Zero(t, s.countTasks("confirm", "done")+s.countTasks("confirm", "cancelled"))
+	})
+}
+
+// countingNodes reports each read, and answers at once.
+type countingNodes struct {
+	simulatedNodes
+	reads chan struct{}
+}
+
+func (n *countingNodes) readTraces(ctx context.Context, jobs []Job) []traceResult {
+	n.reads <- struct{}{}
+	return n.simulatedNodes.readTraces(ctx, jobs)
+}
+
+func TestTracesAreReadWhileThePlannerHoldsItsMutex(t *testing.T) {
+	const epochCount = 3 * maxReadCount
+	nodes := &countingNodes{reads: make(chan struct{})}
+	q := newQueue(simulatedLayout, simulatedModel, nodes, rolluptest.NewRuntime())
+	q.update(func(now time.Time) {
+		for epoch := range protocol.Uint64(epochCount) {
+			require.NoError(t, q.addCall(now, Job{Epoch: 1 + epoch}, new(call)))
+		}
+	})
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for range epochCount {
+		select {
+		case <-nodes.reads:
+		case <-time.After(rolluptest.Timeout):
+			require.FailNow(t, "a read waits for the mutex")
+		}
+	}
+}
+
+func TestHandedOverJobLeavesItsTasksToTheOtherPlanner(t *testing.T) {
+	var expected time.Duration
+	simulateExecutors(t, []int{1, 1}, func(s *simulation) { expected = s.prove(ownCall, 0) })
+	simulateExecutors(t, []int{1, 1}, func(s *simulation) {
+		first := newSession(&handler{queue: s.executors[1].queue, domain: &protocol.Domain{Genesis: simulatedGenesis}})
+		apply := func(request Request) {
+			first.queue.update(func(now time.Time) { first.applyRequest(now, encodeRequest(request)) })
+		}
+		apply(Request{Job: newSimulatedJob(0), Purpose: PurposeRequired})
+		time.Sleep(expected / 2)
+		second := s.openCall(ownCall, newSimulatedJob(0))
+		apply(Request{IsWithdrawn: true, IsHandedOver: true})
+		require.InDelta(t, expected, s.waitForProof(s.queue, second), float64(simulatedModel.Join()))
 	})
 }
 

@@ -78,12 +78,13 @@ func (a *attempt) release() {
 
 // withdraw gives the executor a penalty if the attempt has stalled. A planner that is unusable gets none, because
 // provers can differ in whether they notice a pause, and must return to the same planner.
-func (a *attempt) withdraw() {
+func (a *attempt) withdraw(isHandedOver bool) {
 	if a.isStalled && !a.isPaused {
 		a.member.penaltyEndTime = time.Now().Add(penaltyDuration)
 	}
 	a.release()
-	a.member.unsent = append(a.member.unsent, executor.Request{ID: a.id, IsWithdrawn: true})
+	request := executor.Request{ID: a.id, IsWithdrawn: true, IsHandedOver: isHandedOver}
+	a.member.unsent = append(a.member.unsent, request)
 }
 
 func (a *attempt) setStalled(isStalled bool) {

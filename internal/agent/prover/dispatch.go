@@ -119,7 +119,7 @@ func (p *pool) sendRequests() {
 func (p *pool) removeJob(j *poolJob) {
 	delete(p.jobs, j)
 	for len(j.attempts) > 0 {
-		j.attempts[0].withdraw()
+		j.attempts[0].withdraw(false)
 	}
 }
 
@@ -220,7 +220,7 @@ func (p *pool) withdrawRedundantAttempts(j *poolJob) {
 		switch {
 		case a == first || a.isPaused:
 		case stage == executor.StageQueued || (hasEarlierProof && !isProving) || (isPlanned && a.member.hasQueue()):
-			a.withdraw()
+			a.withdraw(isPlanned)
 			continue
 		}
 		hasEarlierProof = hasEarlierProof || (isProving && a.isAdvancing())

@@ -148,7 +148,7 @@ func TestJobsReturnToThePlannerAfterItsPause(t *testing.T) {
 			planner := f.startFleet(t)
 			time.AfterFunc(time.Second, func() { planner.isPaused.Store(true) })
 			time.AfterFunc(time.Second+pause, func() { planner.isPaused.Store(false) })
-			time.AfterFunc(2*time.Second+pause, func() { assert.True(t, f.executors[1].getLastRequest().IsWithdrawn) })
+			time.AfterFunc(2*time.Second+pause, func() { assert.True(t, f.executors[1].getLastRequest().IsHandedOver) })
 			require.Equal(t, proofCost, f.proveSegments(t, 6, f.pool))
 			f.proveSegments(t, 1, f.pool)
 			require.EqualValues(t, 7, planner.jobCount.Load())

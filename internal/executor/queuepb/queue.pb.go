@@ -128,7 +128,9 @@ type Request struct {
 	Job     *executorpb.ProveRequest `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
 	Purpose Purpose                  `protobuf:"varint,3,opt,name=purpose,proto3,enum=arbiter.queue.v1.Purpose" json:"purpose,omitempty"`
 	// Unless it is 0, the job has the urgency of this earlier epoch, which waits for it.
-	DueEpoch      uint64 `protobuf:"varint,4,opt,name=due_epoch,json=dueEpoch,proto3" json:"due_epoch,omitempty"`
+	DueEpoch uint64 `protobuf:"varint,4,opt,name=due_epoch,json=dueEpoch,proto3" json:"due_epoch,omitempty"`
+	// With a withdrawal: another planner continues the job, and needs its running tasks.
+	IsHandedOver  bool `protobuf:"varint,5,opt,name=is_handed_over,json=isHandedOver,proto3" json:"is_handed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *Request) GetDueEpoch() uint64 {
 		return x.DueEpoch
 	}
 	return 0
+}
+
+func (x *Request) GetIsHandedOver() bool {
+	if x != nil {
+		return x.IsHandedOver
+	}
+	return false
 }
 
 type Update struct {
@@ -514,12 +523,13 @@ const file_executor_queuepb_queue_proto_rawDesc = "" +
 	"\n" +
 	"\x1cexecutor/queuepb/queue.proto\x12\x10arbiter.queue.v1\x1a\"executor/executorpb/executor.proto\"A\n" +
 	"\bRequests\x125\n" +
-	"\brequests\x18\x01 \x03(\v2\x19.arbiter.queue.v1.RequestR\brequests\"\xa0\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x19.arbiter.queue.v1.RequestR\brequests\"\xc6\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x03job\x18\x02 \x01(\v2!.arbiter.executor.v2.ProveRequestR\x03job\x123\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x19.arbiter.queue.v1.PurposeR\apurpose\x12\x1b\n" +
-	"\tdue_epoch\x18\x04 \x01(\x04R\bdueEpoch\"\xac\x01\n" +
+	"\tdue_epoch\x18\x04 \x01(\x04R\bdueEpoch\x12$\n" +
+	"\x0eis_handed_over\x18\x05 \x01(\bR\fisHandedOver\"\xac\x01\n" +
 	"\x06Update\x129\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1b.arbiter.queue.v1.HeartbeatR\theartbeat\x125\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x19.arbiter.queue.v1.OutcomeR\boutcomes\x120\n" +
