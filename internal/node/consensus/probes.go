@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -9,17 +10,18 @@ import (
 	"arbiter/internal/node/consensus/peerapi"
 )
 
-// workProbeInterval is the time between two probes from each voter to each voter.
-const workProbeInterval = 100 * time.Millisecond
+// maxProbeInterval bounds the delay between two probes from each voter to each voter. That delay is random, so that
+// probes meet a periodic stall in every phase.
+const maxProbeInterval = 100 * time.Millisecond
 
 // prober measures how long each voter, this one included, takes to get work done. A probe takes the path of an entry:
 // the connection for entries, the Raft loop, the log writer's queue, the applier's queue, and the same kind of
 // connection back. So whatever delays entries delays it equally. The Raft loop owns the prober.
 type prober struct {
 	node *raftNode
-	// sentAt is the time of the last round of probes.
-	sentAt  time.Duration
-	targets map[uint64]*probeTarget
+	// sentAt and dueAt are the times of the last and the next round of probes.
+	sentAt, dueAt time.Duration
+	targets       map[uint64]*probeTarget
 }
 
 type probeTarget struct {
@@ -31,10 +33,10 @@ type probeTarget struct {
 
 func (p *prober) sendProbesIfDue(voterIDs []uint64) {
 	node := p.node
-	if node.now/workProbeInterval == p.sentAt/workProbeInterval {
+	if node.now < p.dueAt {
 		return
 	}
-	p.sentAt = node.now
+	p.sentAt, p.dueAt = node.now, node.now+rand.N(maxProbeInterval)
 	targets := make(map[uint64]*probeTarget, len(voterIDs))
 	for _, id := range voterIDs {
 		target := p.targets[id]
@@ -67,7 +69,7 @@ func (p *prober) recordAnswer(answer *raftpb.Message) {
 	}
 	target.lastLatency, target.unansweredSince = p.node.now-sentAt, 0
 	if sentAt < p.sentAt {
-		target.unansweredSince = min(sentAt+workProbeInterval, p.sentAt)
+		target.unansweredSince = min(sentAt+maxProbeInterval, p.sentAt)
 	}
 }
 

@@ -32,6 +32,8 @@ const (
 	// A successor has done better once, for improvementDuration, it has not been much slower than the others and
 	// has had under half of its predecessor's latency.
 	improvementDuration = 500 * time.Millisecond
+	// repeatedImprovementDuration applies after a repeated dismissal. It outlasts the gaps in the role's load.
+	repeatedImprovementDuration = 5 * time.Second
 )
 
 func isMuchSlower(latency, reference time.Duration) bool {
@@ -41,10 +43,10 @@ func isMuchSlower(latency, reference time.Duration) bool {
 // dismissal is a majority's decision to replace the leader of term.
 type dismissal struct {
 	term uint64
-	// latency is that of the leader. It is reset to 0 once a successor has done better.
+	// latency is the highest of the leader. It is reset to 0 once a successor has done better.
 	latency time.Duration
 	// isRepeated means that the leader had not done better than a dismissed predecessor. The slowness then follows the
-	// role, as when replication saturates every voter's link, so further leaders may have twice the latency.
+	// role, as when replication saturates every voter's link, so only delays beyond 1.5 times latency count.
 	isRepeated bool
 }
 
@@ -69,6 +71,8 @@ type slowLeaderDetector struct {
 	// delay is the sum for the leader of term. It covers the time up to countedUntil.
 	term                uint64
 	delay, countedUntil time.Duration
+	// peakLatency is the highest latency that is part of delay.
+	peakLatency time.Duration
 	// complainedAt maps a voter's ID to the arrival of its last complaint about the leader of term.
 	complainedAt map[uint64]time.Duration
 
@@ -97,16 +101,18 @@ func (d *slowLeaderDetector) tick() {
 		clear(d.complainedAt)
 		return
 	}
-	d.forgetDismissalIfImproved(latency, current)
-	isTolerated := d.last.isRepeated && latency <= 2*d.last.latency+latencyTolerance
+	d.forgetDismissalIfImproved(latency, min(current, d.elector.getRoundTrip()))
+	isTolerated := d.last.isRepeated && latency <= d.last.latency*3/2
 	canReplace := hasAlternative && !d.isEarlierRelease(status.Lead) && d.checkServing() == nil
 	switch {
-	case !canReplace, isTolerated, isMuchSlower(reference, latency):
+	case !canReplace, isMuchSlower(reference, latency):
 		d.delay = 0
+	case isTolerated:
+		d.delay, d.countedUntil = 0, node.now
 	case !isMuchSlower(latency, reference):
 		d.delay = max(0, d.delay-interval/delayDrainFactor)
 	case d.addDelay(latency):
-		d.complain(latency)
+		d.complain()
 	}
 	if canReplace && !isTolerated && d.delay < delayLimit && isMuchSlower(latency, current) {
 		// Idle disks answer probes at once. The entry makes the followers show that theirs are faster.
@@ -129,6 +135,10 @@ func (d *slowLeaderDetector) addReference(latency, leaderLatency time.Duration) 
 // addDelay counts the part of latency that has not been counted yet, and reports whether the sum is at its limit.
 func (d *slowLeaderDetector) addDelay(latency time.Duration) bool {
 	now, timeout := d.node.now, max(delayLimit, d.elector.electionTimeout)
+	if d.delay == 0 {
+		d.peakLatency = 0
+	}
+	d.peakLatency = max(d.peakLatency, latency)
 	d.delay = min(d.delay+min(latency, now-d.countedUntil), timeout)
 	d.countedUntil = now
 	// The election timeout remains the limit for a leader that sends nothing.
@@ -136,15 +146,19 @@ func (d *slowLeaderDetector) addDelay(latency time.Duration) bool {
 }
 
 func (d *slowLeaderDetector) forgetDismissalIfImproved(latency, reference time.Duration) {
+	required := improvementDuration
+	if d.last.isRepeated {
+		required = repeatedImprovementDuration
+	}
 	if 2*latency >= d.last.latency || isMuchSlower(latency, reference) {
 		d.unimprovedAt = d.node.now
-	} else if d.node.now-d.unimprovedAt >= improvementDuration {
+	} else if d.node.now-d.unimprovedAt >= required {
 		d.last = dismissal{term: d.last.term}
 	}
 }
 
 // complain dismisses the leader if a majority complains.
-func (d *slowLeaderDetector) complain(latency time.Duration) {
+func (d *slowLeaderDetector) complain() {
 	node := d.node
 	members := node.getApplied().Members
 	d.complainedAt[node.id] = node.now
@@ -162,7 +176,7 @@ func (d *slowLeaderDetector) complain(latency time.Duration) {
 		if kind == peerapi.MsgDismissal || id != node.id {
 			node.router.sendMessages(&raftpb.Message{
 				Type: &kind, From: &node.id, To: &id,
-				LogTerm: new(d.term), Index: new(uint64(latency)), Reject: new(d.last.latency != 0),
+				LogTerm: new(d.term), Index: new(uint64(d.peakLatency)), Reject: new(d.last.latency != 0),
 			})
 		}
 	}

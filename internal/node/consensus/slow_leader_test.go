@@ -333,6 +333,23 @@ func TestLeaderIsReplacedWhicheverResourceIsSlow(t *testing.T) {
 	}
 }
 
+// Probes at a fixed interval could always arrive shortly before the leader runs.
+func TestPeriodicStallsAreFoundInEveryPhase(t *testing.T) {
+	const period = 2 * maxProbeInterval
+	for phase := time.Duration(0); phase < maxProbeInterval; phase += maxProbeInterval / 4 {
+		clocktest.RunSubtest(t, phase.String(), func(t *testing.T) {
+			cluster := startLinkedCluster(t, 3)
+			leader, others := cluster.findLeader()
+			time.Sleep(phase)
+			for range 10 {
+				leader.getIncarnation().router.inbox.push(func(*loop) { time.Sleep(period * 95 / 100) })
+				time.Sleep(period)
+			}
+			require.True(t, slices.ContainsFunc(others, (*testNode).IsLeader))
+		})
+	}
+}
+
 func TestSlowFollowerDelaysNoWrite(t *testing.T) {
 	for name, impair := range resourceFaults {
 		clocktest.RunSubtest(t, name, func(t *testing.T) {
