@@ -24,6 +24,8 @@ const (
 	// A slow fsync extends the timeouts for peakHoldFactor times its duration, of which at most maxPeakLatency counts.
 	peakHoldFactor = 10
 	maxPeakLatency = 4 * time.Second
+	// syncTimeoutFactor is the margin of the timeouts, in fsyncs of the majority.
+	syncTimeoutFactor = 4
 )
 
 var errDiskSlow = fmt.Errorf("each fsync of the log takes over %v", slowSyncThreshold)
@@ -100,7 +102,7 @@ func (d *diskMonitor) getSyncTimeoutMargin() time.Duration {
 func (d *diskMonitor) updateSyncTimeoutMargin(now time.Duration) {
 	latency := d.getMajorityLatency(now, func(status *peerapi.Status) time.Duration { return status.LastSync })
 	peak := d.peak.addSample(now, d.getMajorityLatency(now, (*peerapi.Status).GetSyncLatency))
-	d.syncTimeoutMargin.Store(int64(4 * max(latency, peak)))
+	d.syncTimeoutMargin.Store(int64(syncTimeoutFactor * max(latency, peak)))
 }
 
 // getMajorityLatency returns the highest latency in the fastest majority of the reachable voters.

@@ -209,6 +209,24 @@ func (e *elector) ignorePreVote(request *raftpb.Message) bool {
 	return true
 }
 
+// postponeStepDown keeps a leader whose majority has been silent for less than one of that majority's slow fsyncs. An
+// election would take several. Raft's check of the quorum serves only liveness, because no read uses a lease.
+func (e *elector) postponeStepDown(silence time.Duration) {
+	node := e.node
+	if silence < e.electionTimeout/2 {
+		return
+	}
+	current := e.disk.getMajorityLatency(node.now, (*peerapi.Status).GetSyncLatency)
+	if silence > max(current, e.disk.getSyncTimeoutMargin()/syncTimeoutFactor) {
+		return
+	}
+	for _, id := range node.getApplied().Members.VoterIDs {
+		if id != node.id { // Without a context, the response confirms no read.
+			_ = node.raw.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &node.id})
+		}
+	}
+}
+
 // broadcastStepDown saves the followers of a leader that can send but not receive a timeout of their own.
 func (e *elector) broadcastStepDown() {
 	node := e.node

@@ -207,6 +207,7 @@ func (l *loop) tick() {
 	isLeader := l.node.raw.BasicStatus().RaftState == raft.StateLeader
 	l.dropsPeerMessages = (diskErr != nil && !isLeader) || l.isAwaitingWitnesses
 	if isLeader {
+		l.elector.postponeStepDown(now - time.Duration(l.barriers.confirmedAt.Load()))
 		l.node.raw.Tick()
 	} else if !l.dropsPeerMessages {
 		l.elector.tick()

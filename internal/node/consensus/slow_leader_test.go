@@ -410,3 +410,23 @@ func TestStalledLeaderHandsOverBesideAnEarlierRelease(t *testing.T) {
 		require.False(t, leader.IsLeader())
 	})
 }
+
+// An election would need several fsyncs of the slow follower, during which neither voter is ready.
+func TestLeaderOutlastsAShortSilenceOfASlowDisksMajority(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := startLinkedCluster(t, 3)
+		leader, others := cluster.findLeader()
+		term := leader.getIncarnation().GetTerm()
+		others[1].stop()
+		others[0].setSyncLatency(StallTimeout + 1200*time.Millisecond) // The first fsync counts as a stall.
+		leader.commit()
+		leader.commit()
+		others[0].getIncarnation().router.inbox.push(func(*loop) { time.Sleep(1200 * time.Millisecond) })
+		time.Sleep(1200 * time.Millisecond)
+		leader.commit()
+		require.Equal(t, term, leader.getIncarnation().GetTerm())
+
+		others[0].stop()
+		require.Eventually(t, func() bool { return !leader.IsLeader() }, 5*time.Second, pollInterval)
+	})
+}
