@@ -91,9 +91,15 @@ func (t *Tracker) followSource(ctx context.Context, s *source) {
 		t.mutex.Lock()
 		s.err = err
 		t.extendChain()
+		isNeeded := !t.isTrueForMajority(func(other *source) bool { return other.err == nil })
 		t.mutex.Unlock()
 		if err != nil {
-			backoff.Wait(ctx)
+			// A seal shows that the nodes work again, and its proposal must not wait for an earlier outage's delay.
+			hasNewSeal := func(current View) bool { return isNeeded && current.SealedEpoch > view.SealedEpoch }
+			t.waitForView(ctx, backoff.TakeDelay(), hasNewSeal)
+			if current, _ := t.Watch(); hasNewSeal(current) {
+				backoff.Reset()
+			}
 			continue
 		}
 		backoff.Reset()

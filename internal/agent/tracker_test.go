@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,21 @@ func TestBacklogThatGrewWithoutSealsIsJudgedAtOnce(t *testing.T) {
 		synctest.Wait()
 		view, _ := f.tracker.Watch()
 		requireCorrectChain(t, view)
+	})
+}
+
+func TestFailuresBeforeASealDoNotDelayItsEpoch(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		f := &fixture{nodes: []nodeState{{}}}
+		f.startTracker(t, newSummary(1, 0, 0))
+		f.changeNode(0, nodeState{firstRecentEpoch: 1, archiveErr: errors.New("the node is restarting")})
+		f.mutex.Lock()
+		f.nodes[0] = nodeState{finalizedEpoch: 1}
+		f.mutex.Unlock()
+		f.tracker.observeSummary(newSummary(2, 0, 1), f.tracker.getPosition())
+		time.Sleep(10 * time.Millisecond)
+		view, _ := f.tracker.Watch()
+		require.EqualValues(t, 1, view.Chain.LastEpoch)
 	})
 }
 

@@ -15,11 +15,16 @@ type Backoff struct {
 // NewConstant returns a Backoff whose delay does not grow.
 func NewConstant(delay time.Duration) Backoff { return Backoff{Min: delay, Max: delay} }
 
+// TakeDelay returns the next delay, for a caller that waits by itself.
+func (b *Backoff) TakeDelay() time.Duration {
+	b.delay = min(max(2*b.delay, b.Min), b.Max)
+	return b.delay
+}
+
 // Wait sleeps for the next delay, and reports whether ctx is still active.
 func (b *Backoff) Wait(ctx context.Context) bool {
-	b.delay = min(max(2*b.delay, b.Min), b.Max)
 	select {
-	case <-time.After(b.delay):
+	case <-time.After(b.TakeDelay()):
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
@@ -28,5 +33,5 @@ func (b *Backoff) Wait(ctx context.Context) bool {
 // Reset makes the next delay Min.
 func (b *Backoff) Reset() { b.delay = 0 }
 
-// HasWaited reports whether Wait was called since the last Reset.
+// HasWaited reports whether a delay was taken since the last Reset.
 func (b *Backoff) HasWaited() bool { return b.delay != 0 }
