@@ -117,18 +117,18 @@ const (
 	releaseProven
 )
 
-func readReleaseState(reader pebble.Reader, totals Totals, withdrawalHash protocol.Hash) (releaseState, error) {
-	var recorded Release
-	if exists, err := decodeValue(reader, makeReleaseKey(withdrawalHash), &recorded); !exists {
-		return releaseOpen, err
+// readReleaseState takes the withdrawal's item of tableReleases, or nil.
+func readReleaseState(reader pebble.Reader, totals Totals, recorded *Release) (releaseState, error) {
+	if recorded == nil {
+		return releaseOpen, nil
 	}
 	if totals.UnpaidCount > 0 {
-		if isUnpaid, err := decodeValue(reader, makeUnpaidKey(recorded), new(Release)); isUnpaid || err != nil {
+		if isUnpaid, err := decodeValue(reader, makeUnpaidKey(*recorded), new(Release)); isUnpaid || err != nil {
 			return releaseOpen, err
 		}
 	}
 	if totals.UncreditedCount > 0 {
-		isUncredited, err := decodeValue(reader, makeUncreditedKey(withdrawalHash), new(protocol.Hash))
+		isUncredited, err := decodeValue(reader, makeUncreditedKey(recorded.WithdrawalHash), new(protocol.Hash))
 		if isUncredited || err != nil {
 			return releaseSpent, err
 		}
@@ -144,18 +144,21 @@ func (s *store) removeRecorded(
 	releases []protocol.Release, removedState releaseState,
 ) (remaining []protocol.Release, err error) {
 	// Short views let the transactions proceed.
-	for page := range slices.Chunk(releases, pageSize) {
+	for page := range slices.Chunk(releases, protocol.MaxBatchReleaseCount) {
+		keys := make([][]byte, len(page))
+		for index := range page {
+			keys[index] = makeReleaseKey(page[index].WithdrawalHash)
+		}
 		err = cmp.Or(err, s.viewState(func(reader pebble.Reader) error {
 			totals := s.getHeader().Totals
-			for _, release := range page {
-				state, err := readReleaseState(reader, totals, release.WithdrawalHash)
-				if err != nil {
-					return err
-				} else if state < removedState {
-					remaining = append(remaining, release)
+			recorded, err := decodeValues[Release](reader, keys)
+			for index := 0; index < len(page) && err == nil; index++ {
+				var state releaseState
+				if state, err = readReleaseState(reader, totals, recorded[index]); state < removedState {
+					remaining = append(remaining, page[index])
 				}
 			}
-			return nil
+			return err
 		}))
 	}
 	return remaining, err

@@ -198,20 +198,26 @@ func (t *transaction) saveReplicated(releases []client.CheckedRelease) {
 		return
 	}
 	chunk := releaseChunk{PreviousHash: t.header.ReleaseHash, Releases: make([]Release, len(releases))}
+	keys := make([][]byte, len(releases))
+	for index := range releases {
+		keys[index] = makeReleaseKey(releases[index].WithdrawalHash)
+	}
+	recorded, err := decodeValues[Release](t.batch, keys)
+	t.recordError(err)
+	isInChunk := make(map[protocol.Hash]bool, len(releases))
 	for index, release := range releases {
-		key := makeReleaseKey(release.WithdrawalHash)
-		var recorded Release
-		switch {
-		case !t.getValue(key, &recorded):
+		switch earlier := recorded[index]; {
+		case earlier == nil && !isInChunk[release.WithdrawalHash]:
 			t.header.ReleaseCount++
 			t.payRelease(release)
-		case t.getValue(makeUnreplicatedKey(recorded), &recorded):
+		case earlier != nil && t.getValue(makeUnreplicatedKey(*earlier), new(Release)):
 			t.header.UnreplicatedCount--
-			t.deleteValue(makeUnreplicatedKey(recorded))
+			t.deleteValue(makeUnreplicatedKey(*earlier))
 		default:
 			t.recordError(errReleasesDiffer) // It is recorded under an earlier number.
 		}
-		t.setValue(key, release.WithoutProof())
+		isInChunk[release.WithdrawalHash] = true
+		t.setValue(keys[index], release.WithoutProof())
 		t.header.ReleaseHash = protocol.ChainRelease(t.header.ReleaseHash, release.Release)
 		chunk.Releases[index] = release.ReleaseRecord
 	}

@@ -207,6 +207,18 @@ func decodeValue(reader pebble.Reader, key []byte, target any) (bool, error) {
 	return true, nil
 }
 
+// decodeValues returns the value of each key, or nil for one that does not exist.
+func decodeValues[T any](reader pebble.Reader, keys [][]byte) ([]*T, error) {
+	values := make([]*T, len(keys))
+	return values, pebbledb.GetAll(reader, keys, func(index int, data []byte) error {
+		values[index] = new(T)
+		if err := unmarshalValue(data, values[index]); err != nil {
+			return fmt.Errorf("read key %x: %w", keys[index], err)
+		}
+		return nil
+	})
+}
+
 // scanTable returns at most limit values in key order, from firstKey to the end of its table.
 func scanTable[T any](reader pebble.Reader, firstKey []byte, limit int) ([]T, error) {
 	bounds := &pebble.IterOptions{LowerBound: firstKey, UpperBound: []byte{firstKey[0] + 1}}

@@ -103,10 +103,17 @@ func (t *transaction) creditBalance(recipient protocol.Address, amount protocol.
 }
 
 func (t *transaction) writeCredits() {
+	var keys [][]byte
+	var amounts []protocol.Amount
 	for recipient, amount := range t.credits {
-		key := tableBalances.makeKey(recipient[:]...)
-		var balance protocol.Amount
-		t.getValue(key, &balance)
-		t.setValue(key, t.addAmounts(balance, amount))
+		keys, amounts = append(keys, tableBalances.makeKey(recipient[:]...)), append(amounts, amount)
+	}
+	balances, err := decodeValues[protocol.Amount](t.batch, keys)
+	t.recordError(err)
+	for index, amount := range amounts {
+		if balances[index] != nil {
+			amount = t.addAmounts(*balances[index], amount)
+		}
+		t.setValue(keys[index], amount)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/storage/record"
+	"arbiter/internal/platform/pebbledb"
 	"arbiter/protocol"
 )
 
@@ -47,7 +48,7 @@ func TestGetAllEqualsGetInTablesMemtablesAndTheRunningBatch(t *testing.T) {
 }
 
 func TestParallelReadsOfADamagedBodyFailTheStore(t *testing.T) {
-	keys := make([][]byte, 4*minKeysPerIterator)
+	keys := make([][]byte, 4*pebbledb.MinKeysPerIterator)
 	for index := range keys {
 		keys[index] = []byte{byte(index)}
 	}
