@@ -88,6 +88,7 @@ func (c *syntheticChain) releaseEpoch(count uint64) {
 	c.resolveEpoch()
 	guardian, err := c.GetAdminKey(deployment.GuardianKey).Load()
 	require.NoError(c.t, err)
+	preimage := protocol.OutputRootProof{MessagePasserStorageRoot: c.storage.Hash()}
 	var submitters errgroup.Group
 	submitters.SetLimit(2)
 	for page := range slices.Chunk(leaves, protocol.MaxBatchReleaseCount) {
@@ -95,7 +96,7 @@ func (c *syntheticChain) releaseEpoch(count uint64) {
 		for _, proven := range page {
 			var nodes trienode.ProofList
 			require.NoError(c.t, c.storage.Prove(proven.key[:], &nodes))
-			proof := opstack.Proof{OutputRootProof: protocol.OutputRootProof{MessagePasserStorageRoot: c.storage.Hash()}}
+			proof := opstack.Proof{OutputRootProof: preimage}
 			for _, node := range nodes {
 				proof.WithdrawalProof = append(proof.WithdrawalProof, []byte(node))
 			}
@@ -211,13 +212,15 @@ func TestLongListOfReleasesIsCopiedAndRestored(t *testing.T) {
 	lastRelease, err := c.Client.GetRelease(ctx, getSyntheticWithdrawal(c.withdrawalCount-1).Hash())
 	require.NoError(t, err)
 	c.process.Kill()
+	secondRecord := t.TempDir()
+	require.NoError(t, os.CopyFS(secondRecord, os.DirFS(c.process.GetDataDirectory())))
 	replica := c.GetProcesses(deployment.Node)[0]
 	for _, source := range []string{lastBackup, emptyBackup} {
 		replica.Kill()
 		require.NoError(t, os.RemoveAll(replica.GetDataDirectory()))
 		output := filepath.Join(t.TempDir(), "restored")
 		c.runMeasured("restore", "--genesis", c.GetGenesisPath(), "--output", output, "--source", source,
-			"--bridge", c.process.GetDataDirectory())
+			"--bridge", c.process.GetDataDirectory(), "--bridge", secondRecord)
 		require.NoError(t, os.Rename(filepath.Join(output, replica.Name), replica.GetDataDirectory()))
 		require.NoError(t, c.Start(ctx, deployment.Node))
 		require.Equal(t, expected.ReleaseHash, c.getSummary().ReleaseHash)

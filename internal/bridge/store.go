@@ -87,6 +87,9 @@ func openStore(directory string, options *pebble.Options) (*store, error) {
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	// A mass exit reads and writes several keys for each withdrawal, and all of them are hashes.
 	options.CacheSize, options.MemTableSize, options.MemTableStopWritesThreshold = 64<<20, 16<<20, 4
+	if options.ReadOnly { // A restore scans several records at once.
+		options.CacheSize = 4 << 20
+	}
 	options.L0CompactionThreshold, options.L0StopWritesThreshold, options.LBaseMaxBytes = 8, 1000, 256<<20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })

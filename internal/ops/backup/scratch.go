@@ -35,7 +35,7 @@ func createScratchStore(parent string) (*scratchStore, error) {
 		return nil, err
 	}
 	options := &pebble.Options{
-		DisableWAL: true, CacheSize: 64 << 20, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4,
+		DisableWAL: true, CacheSize: 48 << 20, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 1000, LBaseMaxBytes: 256 << 20,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
