@@ -12,7 +12,7 @@ can be in an image, and must be worth nothing to whoever steals that image.
 
 | Question | Options | Choice |
 |---|---|---|
-| Rollup URLs | Those of the executors, or those of `network.toml` | The public ones. The executors' contain the priority token, and on an existing chain the nodes' credentials. Private nodes leave the list empty, and the worker then refuses to start |
+| Rollup URLs | Those of the executors, or those of `network.toml` | The public ones, later with a token of the workers' own. The executors' contain the priority token, and on an existing chain the nodes' credentials. Private nodes leave the list empty, and the worker then refuses to start |
 | The certificate's DNS name | `worker`, as every other role has its name | None. A standard TLS client would have accepted it for a host called `worker`, and a client of the fourth release doesn't know the role |
 | The ID | Stored in the data directory, or random for each process | Random. Machines are cloned with their disks, and two workers with one ID would share a row in every table |
 | The executors' new port | Beside `listen`, or after all others | Last, so that no firewall rule of a new deployment moves |
@@ -28,7 +28,8 @@ The command revokes first, and then issues. In the other order, a missing CA key
 revokes every certificate that the directory has had, so a repetition completes any interrupted run. With 300 workers, the command took
 0.05 s, and the last connection ended 0.93 s later.
 
-A grace period for the operator's own workers was rejected, because nothing tells them from the thief's.
+A grace period for the operator's own workers was rejected, because nothing tells them from the thief's. The command does not change
+the workers' token at the rollup nodes, which would need a restart of those nodes.
 
 ## Task records
 
