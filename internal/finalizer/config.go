@@ -27,7 +27,7 @@ type Config struct {
 	l1.Location
 	FirstL2Block  uint64          `toml:"first_l2_block" comment:"Withdrawals of earlier L2 blocks are left to their users. 0 selects the block after the anchor, and needs a genesis with a vault."`
 	MinValue      config.Amount   `toml:"min_value" comment:"A withdrawal of less ETH is left to its user, unless tokens lists its token."`
-	GasPerBlock   uint64          `toml:"gas_per_block" comment:"Most gas to use in one L1 block. Half of the block's gas limit also caps it."`
+	GasPerBlock   uint64          `toml:"gas_per_block" comment:"Most gas to plan for one L1 block. Half of the block's gas limit also caps it."`
 	MaxFeePerGas  config.Amount   `toml:"max_fee_per_gas" comment:"Highest price of one unit of gas. Above it, the finalizer waits."`
 	DailyFeeLimit config.Amount   `toml:"daily_fee_limit" comment:"Most ETH to spend from one midnight UTC to the next."`
 	GracePeriod   config.Duration `toml:"grace_period" comment:"Further wait before the payment of a withdrawal that its user has proven too, and so may be about to finalize."`

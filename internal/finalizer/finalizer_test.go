@@ -251,14 +251,40 @@ func TestNothingIsSentDuringAPauseOrABacklogOfRoots(t *testing.T) {
 	f.runBlocks(1, instance)
 	require.Equal(t, 1, f.countProofs(withdrawals[0]))
 
-	superchain, err := l1.Read(f.ctx, f.Portal,
-		bindings.Portal.PackSuperchainConfig(), bindings.Portal.UnpackSuperchainConfig)
-	require.NoError(t, err)
+	superchain := f.getSuperchainConfig()
 	f.callAsGuardian(l1.Call{To: superchain, Data: bindings.Superchain.PackPause("test")})
 	f.runBlocks(3, instance)
 	require.EqualValues(t, 1, f.getNonce(f.keys[0]))
 	f.callAsGuardian(l1.Call{To: superchain, Data: bindings.Superchain.PackUnpause()})
 	require.Equal(t, 1, f.runUntilPaid(withdrawals, instance))
+}
+
+func TestLargestBudgetLeavesRoomForARootAndAPause(t *testing.T) {
+	f := startFixture(t, createBatcher)
+	f.addPayments(150)
+	f.relayEpoch()
+	start := f.getHead()
+	instance := f.newFinalizer(f.keys[0], func(c *finalizer.Config) { c.GasPerBlock = 100_000_000 })
+	require.NoError(t, f.runRounds(instance))
+
+	// Both are sent after the finalizer's transactions, with the same tip.
+	root := f.sealEpoch()
+	_, err := f.chain.Owner.Submit(f.ctx, f.NewRelayCall(f.epoch, root))
+	require.NoError(t, err)
+	f.callAsGuardian(l1.Call{To: f.getSuperchainConfig(), Data: bindings.Superchain.PackPause("test")})
+	game, err := f.FindGame(f.ctx, 1)
+	require.NoError(t, err)
+	require.Equal(t, root, game.Root)
+	gas := f.listGasByBlock(start)
+	require.Len(t, gas, 1)
+	require.InDelta(t, start.GasLimit/2, gas[0], 2_000_000)
+}
+
+func (f *fixture) getSuperchainConfig() protocol.Address {
+	address, err := l1.Read(f.ctx, f.Portal,
+		bindings.Portal.PackSuperchainConfig(), bindings.Portal.UnpackSuperchainConfig)
+	require.NoError(f.t, err)
+	return address
 }
 
 func TestWithdrawalIsNotProvenAgainstARootThatTheRollupLacks(t *testing.T) {
