@@ -1,5 +1,7 @@
 # Getting 60 full-size witnesses to their slots in a second
 
+[data-placement.md](data-placement.md) has the design that replaced this one.
+
 The target is a dispute of all 60 segments of a full-size epoch, opened at the deadline and settled in 21.5 s with proofs of
 20 s, on 8 executor machines with 500 Mbit/s links. At 41e9406 each job downloaded its witness, and 24 jobs on one machine
 already waited up to 7 s with no network between them.
