@@ -122,7 +122,7 @@ func (d *segmentData) runCoordinator(ctx context.Context) {
 
 func (d *segmentData) registerCoordinator(server grpc.ServiceRegistrar) {
 	if d != nil {
-		d.coordinator.Register(server)
+		d.coordinator.Register(server, maxWorkerCount)
 	}
 }
 

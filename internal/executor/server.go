@@ -139,6 +139,7 @@ func newHandler(
 		}
 		options.Arbiter = h.arbiter
 	}
+	options.GetRevokedSerials = h.rules.revocations.GetSerials
 	if settings.ProofSystem == Attestation {
 		h.backend = newAttestation(reader, runtime.Logger)
 	} else {

@@ -60,6 +60,7 @@ func RunWrappedWorker(
 	defer lock.Close()
 	layout := fleet.NewLayout(&domain.Genesis, settings.GetCostModel())
 	p := &workerProcess{settings: &settings, domain: domain, runtime: runtime, records: tasklog.New()}
+	p.revocations = newWorkerRevocations(&settings, domain, runtime)
 	backend, closeBackend, err := p.openBackend(ctx, layout, identity)
 	if err != nil {
 		return err
@@ -108,6 +109,7 @@ func (p *workerProcess) openBackend(
 	p.data, err = openSegmentData(ctx, settings.getDataSettings(), witness.Options{
 		Domain: domain, URLs: urls, TLS: tlsConfig, IsWorker: true, SlotCount: settings.Slots, Identity: identity,
 		CacheDirectory: string(settings.DataDir), CacheEpochs: maxCacheEpochs, Logger: runtime.Logger,
+		GetRevokedSerials: p.revocations.GetSerials,
 	}, runtime)
 	if err != nil {
 		return nil, nil, err
@@ -117,20 +119,20 @@ func (p *workerProcess) openBackend(
 
 // workerProcess is the state of RunWorker.
 type workerProcess struct {
-	settings *WorkerConfig
-	domain   *protocol.Domain
-	runtime  *service.Runtime
-	worker   *worker.Worker
-	records  *tasklog.Log
-	data     *segmentData
+	settings    *WorkerConfig
+	domain      *protocol.Domain
+	runtime     *service.Runtime
+	worker      *worker.Worker
+	records     *tasklog.Log
+	data        *segmentData
+	revocations *workerRevocations
 }
 
 func (p *workerProcess) serveExecutors(ctx context.Context, identity *pki.Identity) error {
-	revocations := newWorkerRevocations(p.settings, p.domain, p.runtime)
 	var executors []*grpc.ClientConn
 	for _, address := range p.settings.Executors {
 		tlsConfig := identity.NewClientConfig(pki.RoleExecutor, "")
-		connection, err := transport.DialWithRevocations(address, tlsConfig, revocations.GetSerials)
+		connection, err := transport.DialWithRevocations(address, tlsConfig, p.revocations.GetSerials)
 		if err != nil {
 			return fmt.Errorf("executors has %q: %w", address, err)
 		}
@@ -155,7 +157,7 @@ func (p *workerProcess) serveExecutors(ctx context.Context, identity *pki.Identi
 		group.Go(func() { p.data.joinExecutor(ctx, connection) })
 	}
 	group.Go(func() { p.data.runSource(ctx) })
-	group.Go(func() { revocations.run(ctx) })
+	group.Go(func() { p.revocations.run(ctx) })
 	// The upload outlasts the tasks, so that it includes those that the exit cancels.
 	uploadContext, stopUpload := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopUpload()

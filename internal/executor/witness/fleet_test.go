@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,7 +80,7 @@ func (f *testFleet) addSource(t *testing.T, changes ...func(*Options)) (_ *Sourc
 	options := Options{
 		Domain: f.node.Domain, URLs: []string{f.node.URL}, IsWorker: true, SlotCount: 1, CacheDirectory: t.TempDir(),
 		CacheSize: 1 << 30, CacheEpochs: testEpochCount, Identity: f.identity, PeerListener: listener,
-		Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler), GetRevokedSerials: func() []protocol.Hash { return nil },
 	}
 	for _, change := range changes {
 		change(&options)
@@ -241,7 +242,16 @@ func TestWorkersObeyTheNextCoordinator(t *testing.T) {
 
 func TestPeerPortRefusesOutsidersAndInvalidPaths(t *testing.T) {
 	f := newTestFleet(t)
-	source, _ := f.addSource(t)
+	var isRevoked atomic.Bool
+	serial := pki.GetSerial(f.identity.NewClientConfigForRoles().Certificates[0].Leaf)
+	source, _ := f.addSource(t, func(options *Options) {
+		options.GetRevokedSerials = func() []protocol.Hash {
+			if isRevoked.Load() {
+				return []protocol.Hash{serial}
+			}
+			return nil
+		}
+	})
 	f.waitForPlacement(t, 1)
 	url := fmt.Sprint("https://", source.options.PeerListener.Addr())
 	server := &downloader{client: source.peerClient, urls: []string{url}}
@@ -257,6 +267,9 @@ func TestPeerPortRefusesOutsidersAndInvalidPaths(t *testing.T) {
 	} {
 		require.ErrorContains(t, download(path), "status 400")
 	}
+	isRevoked.Store(true)
+	require.ErrorContains(t, download(chain.FormatChunksPath(1, 0, 1, 4)), "status 403")
+	isRevoked.Store(false)
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	files, err := authority.Issue(t.TempDir(), "worker", pki.RoleWorker)

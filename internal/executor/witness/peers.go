@@ -53,6 +53,10 @@ func (s *Source) servePeers(ctx context.Context) error {
 		chain.ChunksPattern: s.sendChunks, chain.LedgerPattern: s.sendLedger,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if err := pki.CheckNotRevoked(request.TLS.PeerCertificates[0], s.options.GetRevokedSerials()); err != nil {
+				http.Error(writer, err.Error(), http.StatusForbidden)
+				return
+			}
 			selected, err := chain.ParseSelection(&s.options.Domain.Genesis, request)
 			if err != nil {
 				http.Error(writer, err.Error(), http.StatusBadRequest)

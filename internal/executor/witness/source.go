@@ -59,6 +59,8 @@ type Options struct {
 	CacheEpochs int
 	// Identity authenticates the source to its peers.
 	Identity *pki.Identity
+	// GetRevokedSerials lists the certificates that PeerListener refuses.
+	GetRevokedSerials func() []protocol.Hash
 	// PeerListener is optional. Run serves the cache there, and closes it.
 	PeerListener net.Listener
 	// Store is optional. It replaces the peers among the sources that have one. Run closes it.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -25,14 +26,16 @@ const (
 	maxRedialDelay = time.Second
 )
 
-// Register serves the coordinator to the callers of a server.
-func (c *Coordinator) Register(server grpc.ServiceRegistrar) {
-	placementpb.RegisterPlacementServer(server, placementService{coordinator: c})
+// Register serves the coordinator to at most maxMemberCount callers of a server at a time.
+func (c *Coordinator) Register(server grpc.ServiceRegistrar, maxMemberCount int) {
+	service := placementService{coordinator: c, members: semaphore.NewWeighted(int64(maxMemberCount))}
+	placementpb.RegisterPlacementServer(server, service)
 }
 
 type placementService struct {
 	placementpb.UnimplementedPlacementServer
 	coordinator *Coordinator
+	members     *semaphore.Weighted
 }
 
 // Join implements placementpb.PlacementServer. A member names only its port, so it cannot direct its peers to another
@@ -44,6 +47,10 @@ func (p placementService) Join(stream placementpb.Placement_JoinServer) error {
 	if !slices.Contains(metadata.ValueFromIncomingContext(ctx, genesisHeader), c.domain.GenesisHash.Hex()) {
 		return status.Errorf(codes.FailedPrecondition, "the executor has another genesis, %s", c.domain.GenesisHash)
 	}
+	if !p.members.TryAcquire(1) {
+		return status.Error(codes.ResourceExhausted, "the executor has its maximum number of caches")
+	}
+	defer p.members.Release(1)
 	caller, _ := peer.FromContext(ctx)
 	host, _, _ := net.SplitHostPort(caller.Addr.String())
 	ownHost, _, _ := net.SplitHostPort(caller.LocalAddr.String())
@@ -106,7 +113,7 @@ type streamLink struct {
 }
 
 func (l streamLink) Send(announcement placement.Announcement) error {
-	return l.stream.Send(announcement.Encode())
+	return l.stream.Send(announcement.Encode(l.layout))
 }
 
 func (l streamLink) Receive() (placement.Directive, error) {

@@ -9,6 +9,8 @@ import (
 const (
 	MaxEpochCount   = 512
 	MaxRequestCount = 64
+	// maxInventorySize counts the bounds of all ranges, and the ledgers.
+	maxInventorySize = 8192
 )
 
 // HeartbeatInterval is the longest time between two directives to a member, and between two announcements to the

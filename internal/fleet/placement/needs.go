@@ -70,21 +70,19 @@ func (p *Placer) listMissing(needs []need, template need, epoch protocol.Uint64,
 // selectFirstSegment returns the segment from whose ledger a member derives that of a requested one. A ledger that no
 // member has comes from the start of its stripe, so that requests add nothing to what the rollup nodes send.
 func (p *Placer) selectFirstSegment(m *member, requested Segment) int {
-	ledger := Object{requested, true}
-	stored, isDerivable := m.Inventory[requested.Epoch].FindLedger(p.layout, requested.Index)
-	hasStored := stored < requested.Index
-	if isDerivable || (hasStored && requested.Index-stored <= maxGapLength) {
-		return stored
+	held := m.Inventory[requested.Epoch]
+	for index := requested.Index; index >= max(0, requested.Index-maxGapLength); index-- {
+		if held.hasLedger(p.layout, index) {
+			return index
+		}
 	}
-	isHolder := func(other *member) bool { return !other.HasLocalNode && p.measureObject(other, ledger) > 0 }
+	isHolder := func(other *member) bool {
+		return !other.HasLocalNode && other.Inventory[requested.Epoch].hasLedger(p.layout, requested.Index)
+	}
 	if slices.ContainsFunc(p.sorted, isHolder) {
 		return requested.Index
 	}
-	start := p.layout.getStripe(p.layout.findStripe(requested.Index)).Start
-	if hasStored {
-		return max(start, stored)
-	}
-	return start
+	return p.layout.getStripe(p.layout.findStripe(requested.Index)).Start
 }
 
 // updateNeeds sets the fields that member.isStale describes.

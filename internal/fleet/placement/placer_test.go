@@ -232,6 +232,29 @@ func TestMemberBesideANodeHoldsItsEpochsWhole(t *testing.T) {
 	require.Equal(t, Inventory{1: whole, 2: whole}, local.Inventory)
 }
 
+func TestLargeInventoryIsAnnouncedWithoutDerivedLedgersAndItsLatestEpochs(t *testing.T) {
+	var fragmented EpochInventory
+	for segment := 0; segment < 60; segment += 2 {
+		fragmented.Blocks = append(fragmented.Blocks, Range{60 * segment, 60*segment + 60})
+	}
+	announcement := Announcement{
+		SlotCount: 1, Inventory: Inventory{0: {Blocks: []Range{{0, 600}}, Ledgers: []int{0, 3, 7, 10, 12}}},
+	}
+	for epoch := range protocol.Uint64(200) {
+		announcement.Inventory[1+epoch] = fragmented
+	}
+	message := announcement.Encode(fullLayout)
+	decoded, err := DecodeAnnouncement(fullLayout, message)
+	require.NoError(t, err)
+	require.Equal(t, []int{0, 7, 12}, decoded.Inventory[0].Ledgers)
+	require.Equal(t, fragmented, decoded.Inventory[100])
+	require.NotContains(t, decoded.Inventory, protocol.Uint64(200))
+
+	message.Inventory = append(message.Inventory, message.GetInventory()[1])
+	_, err = DecodeAnnouncement(fullLayout, message)
+	require.ErrorContains(t, err, "the size of inventory")
+}
+
 func TestInvalidMessagesAreRefused(t *testing.T) {
 	for _, message := range []*placementpb.Announcement{
 		{},

@@ -89,7 +89,7 @@ func (s *simulation) removeCaches(count int) {
 
 // announce passes the cache's state through the wire format.
 func (s *simulation) announce(c *simulatedCache) {
-	decoded, err := DecodeAnnouncement(fullLayout, c.Encode())
+	decoded, err := DecodeAnnouncement(fullLayout, c.Encode(fullLayout))
 	require.NoError(s.t, err)
 	s.placer.Announce(c.id, "192.0.2.1", decoded, s.now)
 }

@@ -58,7 +58,9 @@ func (p *Placer) assignStripes(now time.Time) {
 		m.expirePenalties(now)
 		m.stripes, m.isPlanned, m.isStale = m.stripes[:0], true, true
 		for epoch := range m.Inventory {
-			loads[index] += len(p.listStartedStripes(m, epoch))
+			if p.window.countBlocksFrom(p.layout, Segment{Epoch: epoch}) > 0 {
+				loads[index] += len(p.listStartedStripes(m, epoch))
+			}
 		}
 	}
 	for position := range epochCount {

@@ -3,8 +3,10 @@ package placement
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/netip"
+	"slices"
 
 	"arbiter/internal/fleet/placement/placementpb"
 	"arbiter/protocol"
@@ -13,19 +15,17 @@ import (
 // maxSlotCount keeps the products of slot counts and stripe counts far from an overflow.
 const maxSlotCount = 1 << 16
 
-// Encode returns the message of an announcement.
-func (a Announcement) Encode() *placementpb.Announcement {
+// Encode returns the message of an announcement. It omits the latest epochs of an inventory that is too large.
+func (a Announcement) Encode(layout Layout) *placementpb.Announcement {
 	message := &placementpb.Announcement{
 		SlotCount: uint32(a.SlotCount), EpochCount: uint32(a.EpochCount), Port: uint32(a.Port), HasStore: a.HasStore,
 		HasLocalNode: a.HasLocalNode, IsFollowing: a.IsFollowing, FinishedId: a.FinishedID, Outcome: uint32(a.Outcome),
 	}
-	for epoch, held := range a.Inventory {
-		encoded := &placementpb.EpochInventory{Epoch: uint64(epoch)}
-		for _, blocks := range held.Blocks {
-			encoded.BlockBounds = append(encoded.BlockBounds, uint32(blocks.Start), uint32(blocks.End))
-		}
-		for _, segment := range held.Ledgers {
-			encoded.Ledgers = append(encoded.Ledgers, uint32(segment))
+	size := 0
+	for _, epoch := range slices.Sorted(maps.Keys(a.Inventory)) {
+		encoded := a.Inventory[epoch].encode(layout, epoch)
+		if size += measureInventory(encoded); size > maxInventorySize {
+			break
 		}
 		message.Inventory = append(message.Inventory, encoded)
 	}
@@ -35,6 +35,28 @@ func (a Announcement) Encode() *placementpb.Announcement {
 	return message
 }
 
+// encode omits the ledgers that follow from earlier ones, unless they start a stripe.
+func (e EpochInventory) encode(layout Layout, epoch protocol.Uint64) *placementpb.EpochInventory {
+	encoded := &placementpb.EpochInventory{Epoch: uint64(epoch)}
+	for _, blocks := range e.Blocks {
+		encoded.BlockBounds = append(encoded.BlockBounds, uint32(blocks.Start), uint32(blocks.End))
+	}
+	for position, segment := range e.Ledgers {
+		earlier := EpochInventory{Blocks: e.Blocks, Ledgers: e.Ledgers[:position]}
+		if layout.getStripe(layout.findStripe(segment)).Start == segment || !earlier.hasLedger(layout, segment) {
+			encoded.Ledgers = append(encoded.Ledgers, uint32(segment))
+		}
+	}
+	return encoded
+}
+
+func measureInventory(epochs ...*placementpb.EpochInventory) (size int) {
+	for _, encoded := range epochs {
+		size += len(encoded.GetBlockBounds()) + len(encoded.GetLedgers())
+	}
+	return size
+}
+
 // DecodeAnnouncement checks the limits and the order of all values.
 func DecodeAnnouncement(layout Layout, message *placementpb.Announcement) (Announcement, error) {
 	err := errors.Join(
@@ -42,6 +64,7 @@ func DecodeAnnouncement(layout Layout, message *placementpb.Announcement) (Annou
 		checkRange("port", int(message.GetPort()), 0, math.MaxUint16),
 		checkRange("outcome", int(message.GetOutcome()), 0, int(OutcomeFull)),
 		checkRange("the length of inventory", len(message.GetInventory()), 0, MaxEpochCount),
+		checkRange("the size of inventory", measureInventory(message.GetInventory()...), 0, maxInventorySize),
 		checkRange("the length of requests", len(message.GetRequests()), 0, MaxRequestCount))
 	if err != nil {
 		return Announcement{}, err
