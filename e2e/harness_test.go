@@ -15,6 +15,7 @@ import (
 	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
@@ -45,7 +46,7 @@ func startHarness(t *testing.T, options deployment.Options, services ...deployme
 	t.Parallel()
 	h := &harness{Devnet: devnettest.OpenDevnet(t, options), t: t, ctx: newHangContext(t)}
 	var err error
-	h.rollup, err = opstack.NewDeploymentClient(
+	h.rollup, err = connect.NewRollupClient(
 		[]string{h.GetNetwork().RollupURL}, h.GetEndpoints().ArbiterCA, &h.Domain.Genesis)
 	require.NoError(t, err)
 	t.Cleanup(h.rollup.Close)

@@ -15,6 +15,7 @@ import (
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -43,7 +44,7 @@ func (h *l1Harness) startL1Load() *l1Load {
 	load := &l1Load{l1Harness: h}
 	urls := h.GetNetwork().GetRollupURLs()
 	var failures [4]error
-	load.rollup, failures[0] = opstack.NewDeploymentClient(urls, h.GetEndpoints().ArbiterCA, &h.Domain.Genesis)
+	load.rollup, failures[0] = connect.NewRollupClient(urls, h.GetEndpoints().ArbiterCA, &h.Domain.Genesis)
 	load.rollupNode, failures[1] = ethclient.Dial(urls[0])
 	load.rollupUser, failures[2] = h.GetAdminKey(deployment.UserKey).Load()
 	load.initialPortalBalance, failures[3] = h.contracts.GetPortalBalance(h.ctx)

@@ -16,6 +16,7 @@ import (
 	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/ops/devnet/opgeth"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/connect"
 )
 
 var buildOpGeth = sync.OnceValues(func() (string, error) {
@@ -66,7 +67,7 @@ func newNetworkHarness(ctx context.Context, t *testing.T, network *devnet.Devnet
 }
 
 func (h *harness) connectRollup(urls ...string) *opstack.Client {
-	rollup, err := opstack.NewDeploymentClient(urls, h.GetEndpoints().ArbiterCA, &h.Domain.Genesis)
+	rollup, err := connect.NewRollupClient(urls, h.GetEndpoints().ArbiterCA, &h.Domain.Genesis)
 	require.NoError(h.t, err)
 	h.t.Cleanup(rollup.Close)
 	return rollup

@@ -23,8 +23,8 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
-	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -185,7 +185,8 @@ func (o *operator) reloadManifest() {
 	if o.Chain != nil {
 		return // network.toml does not publish the nodes of an existing chain.
 	}
-	o.rollup, err = opstack.NewDeploymentClient(o.GetNetwork().GetRollupURLs(), o.GetEndpoints().ArbiterCA, &o.Domain.Genesis)
+	o.rollup, err = connect.NewRollupClient(
+		o.GetNetwork().GetRollupURLs(), o.GetEndpoints().ArbiterCA, &o.Domain.Genesis)
 	require.NoError(o.t, err)
 	o.t.Cleanup(o.rollup.Close)
 }

@@ -94,7 +94,7 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 	defer source.Close()
 	var rollup *opstack.Client
 	if urls := findRollupURLs(command, network); len(urls) > 0 && !command.Bool("no-rollup") {
-		rollup, err = opstack.NewDeploymentClient(urls, network.ArbiterCA, &domain.Genesis)
+		rollup, err = connect.NewRollupClient(urls, network.ArbiterCA, &domain.Genesis)
 		if err != nil {
 			return audit.Report{}, err
 		}

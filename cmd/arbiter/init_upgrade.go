@@ -80,7 +80,7 @@ func readVotersHistory(
 	for index := range endpoints.ArbiterURLs {
 		voters = append(voters, arbiter.SingleAttempt(index))
 	}
-	dialer, err := opstack.LoadDialer(network.ArbiterCA)
+	dialer, err := connect.LoadRollupDialer(network.ArbiterCA)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
@@ -191,7 +192,7 @@ func (s *l1Session) newRollupClient() (*opstack.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return opstack.NewDeploymentClient(findRollupURLs(s.command, network), network.ArbiterCA, &s.domain.Genesis)
+	return connect.NewRollupClient(findRollupURLs(s.command, network), network.ArbiterCA, &s.domain.Genesis)
 }
 
 func (s *l1Session) close() {

@@ -9,8 +9,8 @@ import (
 
 	"arbiter/internal/finalizer"
 	"arbiter/internal/l1"
-	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
@@ -35,7 +35,7 @@ func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contrac
 	if err != nil {
 		return err
 	}
-	rollup, err := opstack.NewDeploymentClient(network.GetL2URLs(), network.ArbiterCA, &s.domain.Genesis)
+	rollup, err := connect.NewRollupClient(network.GetL2URLs(), network.ArbiterCA, &s.domain.Genesis)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
@@ -97,7 +98,7 @@ func loadCheckpoints(
 	if epoch.InputsRoot == nil {
 		return nil, protocol.Errorf(protocol.ReasonEpochNotSealed, "epoch %d has no seal yet", epoch.Epoch)
 	}
-	rollup, err := opstack.NewDeploymentClient(urls, network.ArbiterCA, &domain.Genesis)
+	rollup, err := connect.NewRollupClient(urls, network.ArbiterCA, &domain.Genesis)
 	if err != nil {
 		return nil, err
 	}

@@ -58,7 +58,7 @@ func New(c Config, identity protocol.DigestSigner, runtime *service.Runtime) (*A
 		return nil, err
 	}
 	a := &Agent{Domain: domain, Logger: runtime.Logger, FS: runtime.FS, runtime: runtime, signers: c.Signers}
-	dialer, err := opstack.LoadDialer(c.ArbiterCA)
+	dialer, err := connect.LoadRollupDialer(c.ArbiterCA)
 	if err != nil {
 		return nil, fmt.Errorf("arbiter_ca: %w", err)
 	}

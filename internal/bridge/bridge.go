@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/client"
-	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
@@ -97,7 +96,7 @@ func withFollower(
 		}
 	}
 	for _, url := range settings.RollupURLs {
-		node, err := opstack.NewDeploymentClient([]string{url}, settings.ArbiterCA, &domain.Genesis)
+		node, err := connect.NewRollupClient([]string{url}, settings.ArbiterCA, &domain.Genesis)
 		if err != nil {
 			return err
 		}
@@ -105,7 +104,7 @@ func withFollower(
 		options.proofSources = append(options.proofSources, node)
 	}
 	if len(settings.RollupURLs) > 0 && !settings.WaitForClaims {
-		nodes, err := opstack.NewDeploymentClient(settings.RollupURLs, settings.ArbiterCA, &domain.Genesis)
+		nodes, err := connect.NewRollupClient(settings.RollupURLs, settings.ArbiterCA, &domain.Genesis)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/fleet"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
@@ -41,7 +42,7 @@ type traceReader struct {
 }
 
 func newTraceReader(settings *Config, genesis *protocol.Genesis, layout fleet.Layout) (*traceReader, error) {
-	nodes, err := opstack.NewDeploymentClient(settings.getRollupURLs(), settings.ArbiterCA, genesis)
+	nodes, err := connect.NewRollupClient(settings.getRollupURLs(), settings.ArbiterCA, genesis)
 	r := &traceReader{
 		genesis: genesis, nodes: nodes, attests: settings.ProofSystem == Attestation,
 		traces: lru.NewCache[[2]protocol.Uint64, fleet.Trace](retainedTraceCount),

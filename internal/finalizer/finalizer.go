@@ -19,6 +19,7 @@ import (
 	"arbiter/internal/l1"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/statefile"
@@ -100,7 +101,7 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 	if err != nil {
 		return err
 	}
-	rollup, err := opstack.NewDeploymentClient(c.L2URLs, c.L2CA, &domain.Genesis)
+	rollup, err := connect.NewRollupClient(c.L2URLs, c.L2CA, &domain.Genesis)
 	if err != nil {
 		return err
 	}

@@ -16,8 +16,8 @@ import (
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/node/vault"
-	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
@@ -45,7 +45,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	if err != nil {
 		return err
 	}
-	rollupDialer, err := opstack.LoadDialer(c.TLS.CA)
+	rollupDialer, err := connect.LoadRollupDialer(c.TLS.CA)
 	if err != nil {
 		return fmt.Errorf("tls.ca: %w", err)
 	}

@@ -5,28 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"arbiter/internal/platform/config"
-	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
 
 // Dialer creates the clients of rollup nodes. The zero value trusts the system's root certificates.
 type Dialer struct{ TLS *tls.Config }
-
-// LoadDialer returns a dialer that also trusts the deployment's authority in the file at caPath, unless that is empty.
-func LoadDialer(caPath config.Path) (Dialer, error) {
-	tlsConfig, err := pki.LoadRollupClientConfig(caPath)
-	return Dialer{TLS: tlsConfig}, err
-}
-
-// NewDeploymentClient is NewFailoverClient for nodes that may have certificates from the authority at caPath.
-func NewDeploymentClient(urls []string, caPath config.Path, genesis *protocol.Genesis) (*Client, error) {
-	dialer, err := LoadDialer(caPath)
-	if err != nil {
-		return nil, err
-	}
-	return dialer.NewClient(urls, genesis)
-}
 
 // NewClient returns a client for the nodes at urls, which need not be running yet.
 func (d Dialer) NewClient(urls []string, genesis *protocol.Genesis) (*Client, error) {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/gateway"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup/rolluptest"
@@ -44,7 +44,7 @@ func TestClientRefusesAnAnswerThatWasChangedInTransit(t *testing.T) {
 	seal, _ := node.GetEpoch(t, 1) // That call uses plain HTTP on the same port.
 	getInputsRoot := func(url string) (protocol.Hash, error) {
 		urls := []string{gateway.FormatPriorityURL(url, "secret")}
-		client, err := opstack.NewDeploymentClient(urls, config.Path(caPath), &node.Domain.Genesis)
+		client, err := connect.NewRollupClient(urls, config.Path(caPath), &node.Domain.Genesis)
 		require.NoError(t, err)
 		defer client.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -16,6 +16,7 @@ import (
 	"arbiter/internal/audit"
 	"arbiter/internal/l1"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
@@ -75,7 +76,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) (err er
 	}
 	defer lock.Close()
 	// A client reads one range of epochs at a time, so old epochs need a second one to delay no new epoch.
-	historyRollup, err := opstack.NewDeploymentClient(settings.GetRollupURLs(), settings.ArbiterCA, &m.Domain.Genesis)
+	historyRollup, err := connect.NewRollupClient(settings.GetRollupURLs(), settings.ArbiterCA, &m.Domain.Genesis)
 	if err != nil {
 		return err
 	}

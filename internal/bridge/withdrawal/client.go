@@ -59,7 +59,7 @@ func Connect(ctx context.Context, network config.Network) (_ *Client, err error)
 		err = c.locatePortal(network)
 	}
 	if err == nil {
-		c.rollup, err = opstack.NewDeploymentClient(network.GetL2URLs(), network.ArbiterCA, &c.genesis)
+		c.rollup, err = connect.NewRollupClient(network.GetL2URLs(), network.ArbiterCA, &c.genesis)
 	}
 	if err != nil {
 		c.arbiter.Close()

@@ -13,7 +13,7 @@ import (
 	"arbiter/internal/harness/adversary/junk"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
-	"arbiter/internal/opstack"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -76,7 +76,7 @@ func (r *runner) startJunkBeforeSeal(ctx context.Context) error {
 }
 
 func (r *runner) freezeHostBeforeSeal(ctx context.Context) error {
-	rollup, err := opstack.NewDeploymentClient(
+	rollup, err := connect.NewRollupClient(
 		r.cluster.GetNetwork().GetRollupURLs(), r.cluster.GetEndpoints().ArbiterCA, &r.cluster.Domain.Genesis)
 	if err != nil {
 		return err

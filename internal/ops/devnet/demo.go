@@ -17,6 +17,7 @@ import (
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
@@ -49,7 +50,8 @@ type demo struct {
 // RunDemo is `arbiter devnet`. It starts every process and prints each elimination and each resolved epoch, until ctx
 // ends or EpochCount is reached. It fails if a root differs from the rollup's own or the ledger does not balance.
 func (d *Devnet) RunDemo(ctx context.Context, options DemoOptions) error {
-	rollup, err := opstack.NewDeploymentClient(d.GetNetwork().GetRollupURLs(), d.GetEndpoints().ArbiterCA, &d.Domain.Genesis)
+	rollup, err := connect.NewRollupClient(
+		d.GetNetwork().GetRollupURLs(), d.GetEndpoints().ArbiterCA, &d.Domain.Genesis)
 	if err != nil {
 		return err
 	}

@@ -94,8 +94,8 @@ func LoadPublicClientConfig(caPath config.Path) (*tls.Config, error) {
 	return loadPublicClientConfig(caPath, x509.NewCertPool())
 }
 
-// LoadRollupClientConfig is LoadPublicClientConfig that always trusts the system's root certificates too, because a list
-// of rollup nodes can include a provider's.
+// LoadRollupClientConfig is LoadPublicClientConfig that always trusts the system's root certificates too, because a
+// list of rollup nodes can include a provider's.
 func LoadRollupClientConfig(caPath config.Path) (*tls.Config, error) {
 	roots, err := x509.SystemCertPool()
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
@@ -73,7 +74,7 @@ func (c *Cluster) ExtendChain(ctx context.Context, chain *agent.Chain, lastEpoch
 	if c.L2 != nil {
 		urls = c.L2.RollupURLs
 	}
-	node, err := opstack.NewDeploymentClient(urls, c.GetEndpoints().ArbiterCA, &c.Domain.Genesis)
+	node, err := connect.NewRollupClient(urls, c.GetEndpoints().ArbiterCA, &c.Domain.Genesis)
 	if err != nil {
 		return nil, err
 	}
