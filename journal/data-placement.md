@@ -111,6 +111,25 @@ Peers are the default: they are faster, and need no server. The last row was my 
 slow store is slow for everyone, and leaving it sent the load to the hosts. Without peers or a store, the hosts send one copy for each
 holder.
 
+## On 19 machines
+
+Three hosts and 16 workers with 7 slots each, 8 cores and 500 Mbit/s, with real CPU cost. Each row is one run.
+
+| Case | 869c424 | Limit | Measured | The hosts send, for an epoch |
+|---|---|---|---|---|
+| Eight epochs, placed beforehand in 117 s: the last root | 360.6 s | 71 s | 88.0 s | 1.09 GB |
+| the first root | 40.1 s | 9 s | 14.4 s, which misses the target of 14 s | |
+| One epoch, and workers that start with the attack | 94.9 s | about 20 s without compression | 21.9 s | 1.06 GB |
+
+In the first case the slots waited for data 3% of the time, instead of 74%. But the data plane kept working during the attack, and the
+worst honest acknowledgement took 320 ms, against a target of 250 ms:
+
+- Each epoch that became the next one was raised to four copies, although every slot was busy and its tasks were placed. Each worker
+  wrote 2 GB. Copies beyond two now go only to workers whose slots are mostly idle.
+- Each host's executor moved its three whole epochs along, which read 8 GB and wrote 10-11 GB, to prove about 9 segments of each. Its
+  leaves took up to 28 s for 19 s of CPU time. While it is busy and has less than a quarter of the slots, it now downloads only the
+  witnesses of its tasks. Three hosts without workers prove a third of each epoch, and still cache all of it.
+
 ## Failures and wrong guesses
 
 - With 5 of 16 links cut after 8 s, every segment was on a worker after 31.6 s and 33.6 s, because others waited 11 s for the lost

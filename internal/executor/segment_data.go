@@ -105,6 +105,12 @@ func (d *segmentData) getDataSource() worker.DataSource {
 	return d.source
 }
 
+func (d *segmentData) watchSlots(local *worker.Worker) {
+	if d != nil {
+		d.source.SetBusySlotCounter(local.CountBusySlots)
+	}
+}
+
 // runSource fills a worker's cache until ctx ends.
 func (d *segmentData) runSource(ctx context.Context) {
 	if d != nil {

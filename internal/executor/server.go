@@ -49,6 +49,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	goruntime.GOMAXPROCS(max(goruntime.GOMAXPROCS(0), settings.Slots+spareThreadCount))
 	local := newLocalWorker(h, identity.Name, usesSpareCores, runtime)
 	defer local.Close()
+	h.data.watchSlots(local)
 
 	group, ctx := errgroup.WithContext(ctx)
 	start := func(run func()) {

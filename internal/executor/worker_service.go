@@ -71,6 +71,7 @@ func RunWrappedWorker(
 		System: wrap(&standIn{backend: backend, model: settings.GetCostModel(), blockCount: layout.BlockCount}),
 		Data:   p.data.getDataSource(),
 	})
+	p.data.watchSlots(p.worker)
 	addGauge(runtime, "arbiter_worker_slots", "Configured slots.", func() int { return settings.Slots })
 	addGauge(runtime, "arbiter_worker_busy_slots", "Slots that run a task.", p.worker.CountBusySlots)
 	return p.serveExecutors(ctx, identity)

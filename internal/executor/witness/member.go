@@ -19,6 +19,8 @@ const (
 	placerTimeout = 3 * placement.HeartbeatInterval
 	// requestTimeout ends a request that nobody repeats.
 	requestTimeout = 15 * time.Second
+	// busyDuration covers the gaps between the tasks of a backlog.
+	busyDuration = 3 * time.Second
 	// warningInterval is the least time between two log messages about failed transfers.
 	warningInterval = 10 * time.Second
 )
@@ -29,6 +31,8 @@ type member struct {
 	// leader is the link to the placer that the member obeys, or nil.
 	leader   *link
 	requests []segmentRequest
+	// busyTime is when most of the slots last had a task.
+	busyTime time.Time
 	// announcement has the fields that are equal for all links. Nobody modifies its inventory or its requests.
 	announcement placement.Announcement
 }
@@ -113,6 +117,7 @@ func (s *Source) updateMember(change func(*member)) {
 	next := placement.Announcement{
 		SlotCount: s.options.SlotCount, EpochCount: s.options.CacheEpochs, Port: s.peerPort,
 		HasStore: s.options.Store != nil, HasLocalNode: s.hasLocalNode(), Inventory: s.cache.getInventory(),
+		IsBusy: time.Since(m.busyTime) < busyDuration,
 	}
 	m.requests = slices.DeleteFunc(m.requests, func(request segmentRequest) bool {
 		return time.Now().After(request.deadline) || s.hasBlocks(request.Segment, s.layout.BlocksPerSegment)
@@ -216,6 +221,9 @@ func (s *Source) requestSegment(segment placement.Segment) (isAccepted bool) {
 	return isAccepted
 }
 
+// SetBusySlotCounter precedes Run. A busy process gets only the data that no other can take.
+func (s *Source) SetBusySlotCounter(countBusySlots func() int) { s.countBusySlots = countBusySlots }
+
 // obeyOrders runs the leader's transfers until ctx ends.
 func (s *Source) obeyOrders(ctx context.Context) {
 	var group sync.WaitGroup
@@ -224,7 +232,11 @@ func (s *Source) obeyOrders(ctx context.Context) {
 		for ticker := time.Tick(placement.HeartbeatInterval / 2); ctx.Err() == nil; {
 			select {
 			case <-ticker:
+				isBusy := 2*s.countBusySlots() > s.options.SlotCount
 				s.updateMember(func(m *member) {
+					if isBusy {
+						m.busyTime = time.Now()
+					}
 					if m.leader != nil && m.leader.directive.Transfer.ID != 0 {
 						notify(m.leader.changed)
 					}

@@ -87,12 +87,13 @@ type Request struct {
 
 // Source is safe for concurrent use.
 type Source struct {
-	options    Options
-	layout     placement.Layout
-	startTime  time.Time
-	downloader *downloader
-	peerClient *http.Client
-	peerPort   int
+	options        Options
+	layout         placement.Layout
+	startTime      time.Time
+	downloader     *downloader
+	peerClient     *http.Client
+	peerPort       int
+	countBusySlots func() int
 	// sortedNodes is nodes in an order that all members share.
 	nodes, sortedNodes []*node
 	cache              *cache
@@ -133,7 +134,8 @@ func NewSource(options Options) *Source {
 		options: options, layout: layout, startTime: time.Now(), ordered: make(chan struct{}, 1),
 		downloader: &downloader{client: client, urls: options.URLs}, peerClient: newPeerClient(options.Identity),
 		backgroundSlot: semaphore.NewWeighted(1), workerSlots: semaphore.NewWeighted(workerDownloadCount),
-		warnings: rate.Sometimes{Interval: warningInterval},
+		warnings:       rate.Sometimes{Interval: warningInterval},
+		countBusySlots: func() int { return 0 },
 		cache: &cache{
 			layout: layout, directory: options.CacheDirectory, maxSize: options.CacheSize,
 			epochs: map[protocol.Uint64]*cachedEpoch{},

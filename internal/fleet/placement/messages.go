@@ -29,6 +29,8 @@ type Announcement struct {
 	HasStore bool
 	// HasLocalNode means that a rollup node runs on the member's host. It gets every stripe from there.
 	HasLocalNode bool
+	// IsBusy means that tasks have recently occupied most of the slots, which a transfer would slow down.
+	IsBusy bool
 	// IsFollowing means that the member obeys the recipient.
 	IsFollowing bool
 	Inventory   Inventory

@@ -76,6 +76,32 @@ func TestMembersThatJoinOneByOneCostTheNodesNothing(t *testing.T) {
 	s.requireOriginSize(2)
 }
 
+func TestBusyFleetCopiesNothingWhileItsBacklogResolves(t *testing.T) {
+	s := newSimulation(t, 4, 17)
+	local, idle := s.caches[0], s.caches[1]
+	local.HasLocalNode, local.EpochCount, local.Port = true, 1, 0
+	s.announce(local)
+	s.runUntil(s.isComplete)
+	for _, c := range s.caches {
+		c.IsBusy, c.receivedSize = c != idle, 0
+		s.announce(c)
+	}
+	s.window = Window{FirstEpoch: 2, BlockCount: 3 * 3600}
+	s.runUntil(s.isComplete)
+	for _, c := range s.caches {
+		if c.IsBusy {
+			require.Zero(t, c.receivedSize)
+		}
+		c.IsBusy = false
+		s.announce(c)
+	}
+	require.LessOrEqual(t, idle.receivedSize, ledgerSize+480*blockSize+1)
+
+	s.now = s.now.Add(planInterval)
+	s.runUntil(s.isComplete)
+	require.GreaterOrEqual(t, s.countHolders(2), 1+firstHolderCount)
+}
+
 func TestLostMembersAreReplacedFromTheOtherHolders(t *testing.T) {
 	s := newSimulation(t, 1, 32)
 	s.runUntil(s.isComplete)

@@ -14,6 +14,9 @@ const (
 	// four, 16 members hold two stripes each, so that work can move between any two of them.
 	firstHolderCount = 4
 	laterHolderCount = 2
+	// A member beside a rollup node that has less than 1/minLocalShare of the slots proves so few segments of an epoch
+	// that downloading each at its task's start costs its host less than caching all.
+	minLocalShare = 4
 )
 
 type stripeID struct {
@@ -54,7 +57,9 @@ func (p *Placer) assignStripes(now time.Time) {
 	epochCount := min(p.window.countEpochs(p.layout), MaxEpochCount)
 	hasReliable := slices.ContainsFunc(p.sorted, func(m *member) bool { return !m.HasLocalNode && m.isReliable(now) })
 	loads := make([]int, len(p.sorted))
+	slotCount := 0
 	for index, m := range p.sorted {
+		slotCount += m.SlotCount
 		m.expirePenalties(now)
 		m.stripes, m.isPlanned, m.isStale = m.stripes[:0], true, true
 		for epoch := range m.Inventory {
@@ -68,8 +73,11 @@ func (p *Placer) assignStripes(now time.Time) {
 			layout: p.layout, epoch: p.window.FirstEpoch + protocol.Uint64(position),
 			supplies: make([]stripeSupply, p.layout.countStripes()),
 		}
+		last := Segment{plan.epoch, p.layout.SegmentCount - 1}
+		isComplete := p.window.CountBlocks(p.layout, last) == p.layout.BlocksPerSegment
 		for index, m := range p.sorted {
-			if position >= m.EpochCount || !m.hasSpace(plan.epoch, now) {
+			isPaused := isComplete && m.HasLocalNode && m.IsBusy && minLocalShare*m.SlotCount < slotCount
+			if position >= m.EpochCount || !m.hasSpace(plan.epoch, now) || isPaused {
 				continue
 			}
 			started := p.listStartedStripes(m, plan.epoch)
@@ -132,24 +140,38 @@ func (e *epochPlan) addHolder(c *candidate, stripe, stripeCount int) {
 	e.supplies[stripe].slotsPerSegment += float64(c.SlotCount) / float64(stripeCount*(segments.End-segments.Start))
 }
 
-// addHolders adds holders until each stripe has enough, and the epoch at position n of the window is spread over
-// 1/(n+1) of the slots. A large fleet thus holds a long backlog in few copies, and all of it works on the next epoch.
+// addHolders gives each stripe the holders that it needs. Idle members then get further copies, until the epoch at
+// position n of the window is spread over 1/(n+1) of the slots. A large fleet thus holds a long backlog in few copies,
+// and all of it works on the next epoch. A busy member gains nothing from a further copy.
 func (e *epochPlan) addHolders(position int) {
-	holderCount := min(laterHolderCount, len(e.candidates))
+	e.addCopies(laterHolderCount, 0, func(*candidate) bool { return true })
+	holderCount, slotCount, hasBusy := laterHolderCount, 0, false
 	if position == 0 {
-		holderCount = min(firstHolderCount, len(e.candidates))
+		holderCount = firstHolderCount
 	}
-	slotCount := 0
 	for _, c := range e.candidates {
 		slotCount += c.SlotCount
+		hasBusy = hasBusy || c.IsBusy
 	}
+	e.addCopies(holderCount, (slotCount+position)/(position+1), func(c *candidate) bool {
+		isBelowShare := bits.OnesCount(c.mask)*slotCount < holderCount*len(e.supplies)*c.SlotCount
+		return !hasBusy || (!c.IsBusy && isBelowShare)
+	})
+}
+
+// addCopies stops at holderCount holders of each stripe and slotCount participating slots, or if no member is eligible.
+func (e *epochPlan) addCopies(holderCount, slotCount int, isEligible func(*candidate) bool) {
+	holderCount = min(holderCount, len(e.candidates))
 	for {
 		stripe := e.selectStripe(holderCount)
-		if e.supplies[stripe].holderCount >= holderCount && e.participantSlots*(position+1) >= slotCount &&
+		if e.supplies[stripe].holderCount >= holderCount && e.participantSlots >= slotCount &&
 			e.participantCount >= min(len(e.candidates), laterHolderCount*len(e.supplies)) {
 			return
 		}
-		c := e.selectCandidate(stripe)
+		c := e.selectCandidate(stripe, isEligible)
+		if c == nil {
+			return
+		}
 		*c.load++
 		e.addHolder(c, stripe, bits.OnesCount(c.mask)+1)
 	}
@@ -169,10 +191,10 @@ func (e *epochPlan) selectStripe(holderCount int) (selected int) {
 
 // selectCandidate returns the candidate without the stripe that has the fewest stripes for each slot: in this epoch,
 // and then in all. Ties are broken differently for each stripe, so that the same members are not always paired.
-func (e *epochPlan) selectCandidate(stripe int) (selected *candidate) {
+func (e *epochPlan) selectCandidate(stripe int, isEligible func(*candidate) bool) (selected *candidate) {
 	getTieBreaker := func(c *candidate) uint64 { return mixBits(uint64(c.id)*maxStripeCount+uint64(stripe), e.epoch) }
 	for _, c := range e.candidates {
-		if c.mask&(1<<stripe) != 0 {
+		if c.mask&(1<<stripe) != 0 || !isEligible(c) {
 			continue
 		}
 		if selected == nil || cmp.Or(

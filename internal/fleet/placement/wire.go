@@ -20,6 +20,7 @@ func (a Announcement) Encode(layout Layout) *placementpb.Announcement {
 	message := &placementpb.Announcement{
 		SlotCount: uint32(a.SlotCount), EpochCount: uint32(a.EpochCount), Port: uint32(a.Port), HasStore: a.HasStore,
 		HasLocalNode: a.HasLocalNode, IsFollowing: a.IsFollowing, FinishedId: a.FinishedID, Outcome: uint32(a.Outcome),
+		IsBusy: a.IsBusy,
 	}
 	size := 0
 	for _, epoch := range slices.Sorted(maps.Keys(a.Inventory)) {
@@ -73,6 +74,7 @@ func DecodeAnnouncement(layout Layout, message *placementpb.Announcement) (Annou
 		SlotCount: int(message.GetSlotCount()), EpochCount: int(message.GetEpochCount()), Port: int(message.GetPort()),
 		HasStore: message.GetHasStore(), HasLocalNode: message.GetHasLocalNode(), IsFollowing: message.GetIsFollowing(),
 		FinishedID: message.GetFinishedId(), Outcome: Outcome(message.GetOutcome()), Inventory: Inventory{},
+		IsBusy: message.GetIsBusy(),
 	}
 	for _, encoded := range message.GetInventory() {
 		if a.Inventory[protocol.Uint64(encoded.GetEpoch())], err = decodeInventory(layout, encoded); err != nil {

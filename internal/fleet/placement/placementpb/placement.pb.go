@@ -36,6 +36,7 @@ type Announcement struct {
 	Requests      []*Segment             `protobuf:"bytes,8,rep,name=requests,proto3" json:"requests,omitempty"`
 	FinishedId    uint64                 `protobuf:"varint,9,opt,name=finished_id,json=finishedId,proto3" json:"finished_id,omitempty"`
 	Outcome       uint32                 `protobuf:"varint,10,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	IsBusy        bool                   `protobuf:"varint,11,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +139,13 @@ func (x *Announcement) GetOutcome() uint32 {
 		return x.Outcome
 	}
 	return 0
+}
+
+func (x *Announcement) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
 }
 
 type EpochInventory struct {
@@ -425,7 +433,7 @@ var File_fleet_placement_placementpb_placement_proto protoreflect.FileDescriptor
 
 const file_fleet_placement_placementpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"+fleet/placement/placementpb/placement.proto\x12\x14arbiter.placement.v1\"\x82\x03\n" +
+	"+fleet/placement/placementpb/placement.proto\x12\x14arbiter.placement.v1\"\x9b\x03\n" +
 	"\fAnnouncement\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x01 \x01(\rR\tslotCount\x12\x1f\n" +
@@ -440,7 +448,8 @@ const file_fleet_placement_placementpb_placement_proto_rawDesc = "" +
 	"\vfinished_id\x18\t \x01(\x04R\n" +
 	"finishedId\x12\x18\n" +
 	"\aoutcome\x18\n" +
-	" \x01(\rR\aoutcome\"c\n" +
+	" \x01(\rR\aoutcome\x12\x17\n" +
+	"\ais_busy\x18\v \x01(\bR\x06isBusy\"c\n" +
 	"\x0eEpochInventory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fblock_bounds\x18\x02 \x03(\rR\vblockBounds\x12\x18\n" +
