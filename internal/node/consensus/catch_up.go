@@ -59,7 +59,7 @@ func (s *supervisor) catchUp(ctx context.Context, lagging *laggingError, state r
 	if state.Term < position.Term {
 		state = s.newHardState(position)
 	}
-	return s.commitDownload(staging, state, func(*storage.Manifest) {})
+	return staging.Commit(state, func(*storage.Manifest) {})
 }
 
 // concludeConsultation follows askWitnesses on an ended incarnation. It fails unless the directory is trusted.

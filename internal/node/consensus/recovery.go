@@ -46,7 +46,7 @@ func (s *supervisor) recoverFromPeer(ctx context.Context, source *peers.Peer, re
 		return err
 	}
 	position := staging.GetSnapshot().Position
-	return s.commitDownload(staging, s.newHardState(position), func(manifest *storage.Manifest) {
+	return staging.Commit(s.newHardState(position), func(manifest *storage.Manifest) {
 		manifest.Name = s.dependencies.options.Name
 		manifest.Boot.RecoveryIndex = position.Index
 		manifest.RecoveredAt = time.Now()

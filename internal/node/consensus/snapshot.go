@@ -12,7 +12,6 @@ import (
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/node/storage"
-	"arbiter/internal/node/storage/raftlog"
 )
 
 // The time for which the source of a snapshot may send nothing doubles whenever it has been exceeded.
@@ -192,14 +191,6 @@ func (s *supervisor) checkStaging(ctx context.Context, staging *storage.Staging)
 		return errors.Join(err, staging.Close())
 	}
 	return nil
-}
-
-func (s *supervisor) commitDownload(
-	staging *storage.Staging, state raftlog.HardState, change func(*storage.Manifest),
-) error {
-	err := staging.Commit(state, change)
-	s.hasDownloadedState = err == nil
-	return err
 }
 
 // checkOrigin refuses the state of another deployment, and of another cluster than the one this process has served.

@@ -35,8 +35,6 @@ type supervisor struct {
 	downloadTimeout time.Duration
 	// hasConsultedWitnesses is set once an incarnation of this process has consulted its witnesses and ended.
 	hasConsultedWitnesses bool
-	// hasDownloadedState is set from the commit of a download until the next incarnation starts.
-	hasDownloadedState bool
 	// hasSeenIOError is set if an I/O error has ended an incarnation since the last recoverFromIOError succeeded.
 	hasSeenIOError bool
 }

@@ -33,12 +33,8 @@ func (n *Incarnation) startVerification() verification {
 
 // waitForVerification keeps an unverified member out of Raft, where it would count toward a majority that its damage
 // can end. That takes time in proportion to the state, so the member waits only while the other voters suffice.
-// It does not wait before or after a download, which verifies all that it keeps.
+// It does not wait before a download, which verifies all that it keeps.
 func (s *supervisor) waitForVerification(n *Incarnation, running verification) error {
-	if s.hasDownloadedState {
-		s.hasDownloadedState = false
-		return nil
-	}
 	ticker := time.NewTicker(verificationPollInterval)
 	defer ticker.Stop()
 	for {

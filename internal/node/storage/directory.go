@@ -103,6 +103,8 @@ type Directory struct {
 
 	// hasFailedFlush is set from a background failure of a store until a flush has succeeded again.
 	hasFailedFlush atomic.Bool
+	// isVerified is set from Staging.Commit, whose every byte has just been read or written, until the next OpenStore.
+	isVerified atomic.Bool
 	// hasUnusableBase is set after a failure of a staging's files, until the next staging has started empty.
 	hasUnusableBase atomic.Bool
 

@@ -70,6 +70,7 @@ func (s *Staging) Commit(state raftlog.HardState, change func(*Manifest)) error 
 	}); err != nil {
 		return err
 	}
+	d.isVerified.Store(true)
 	return d.removeUnusedGenerations()
 }
 

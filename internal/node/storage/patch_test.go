@@ -95,6 +95,7 @@ func (f *fixture) requirePatch(source *fixture) int64 {
 }
 
 func (f *fixture) requireStateOf(source *fixture) {
+	f.directory.isVerified.Store(false)
 	f.openStore()
 	expected, actual := source.readPairs(), f.readPairs()
 	require.Equal(f, slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(actual)))

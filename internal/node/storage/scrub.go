@@ -47,8 +47,11 @@ func (m *maintainer) scrub() {
 }
 
 // VerifyState checks every table, and every body that the state keeps in the log, on half of the processors. It may run
-// concurrently with any other method. It stops without an error once ctx ends.
+// concurrently with any other method. It stops without an error once ctx ends, and skips a state that has just been staged.
 func (s *Store) VerifyState(ctx context.Context) error {
+	if s.isVerified {
+		return nil
+	}
 	concurrency := max(1, runtime.GOMAXPROCS(0)/2)
 	return s.readSnapshot(func(r *reader) {
 		Abort(s.db.verifyTables(ctx, concurrency, math.MaxUint64))

@@ -33,6 +33,8 @@ type Store struct {
 	fail           context.CancelCauseFunc
 
 	directory *Directory
+	// isVerified is set if the state needs no verification at this start.
+	isVerified bool
 	// retainedIndex is the argument of RetainEntriesAfter.
 	retainedIndex atomic.Uint64
 
@@ -61,7 +63,7 @@ func (d *Directory) OpenStore() (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Log: log, directory: d, readers: new(sync.WaitGroup)}
+	s := &Store{Log: log, directory: d, readers: new(sync.WaitGroup), isVerified: d.isVerified.Swap(false)}
 	s.failureContext, s.fail = context.WithCancelCause(context.Background())
 	options := newPebbleOptions(d.fs, s.fail)
 	options.ErrorIfNotExists = true
@@ -69,8 +71,10 @@ func (d *Directory) OpenStore() (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.db.verifyTables(context.Background(), runtime.GOMAXPROCS(0), startupVerifySize); err != nil {
-		return nil, errors.Join(err, s.Close())
+	if !s.isVerified {
+		if err := s.db.verifyTables(context.Background(), runtime.GOMAXPROCS(0), startupVerifySize); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
 	}
 	s.state.db = s.db
 	s.state.reader = reader{s.state.getReader, log}

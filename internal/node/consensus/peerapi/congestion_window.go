@@ -6,6 +6,8 @@ const (
 	// targetQueueDelay is the time for which a patch lets packets wait at the slowest link. Every log entry and
 	// acknowledgement that shares that link waits as long. See journal/catch-up.md.
 	targetQueueDelay = time.Millisecond
+	// minRoundDuration outlasts a scheduler's time slice, which would otherwise count as a queue.
+	minRoundDuration = 10 * time.Millisecond
 
 	minWindowSize     = 32 << 10
 	initialWindowSize = 256 << 10
@@ -16,7 +18,7 @@ const (
 )
 
 // congestionWindow limits the bytes in flight to what fills the link without a queue. TCP's default congestion control
-// would fill the link's whole buffer. A round is one window of acknowledged bytes.
+// would fill the link's whole buffer. A round is at least one window of acknowledged bytes.
 type congestionWindow struct {
 	size int
 	// baseRoundTrip is the round trip without any queue of this sender.
@@ -40,7 +42,7 @@ func (w *congestionWindow) recordAck(size int, sentAt time.Time) {
 			*least = roundTrip
 		}
 	}
-	if w.ackedSize += size; w.ackedSize >= w.size {
+	if w.ackedSize += size; w.ackedSize >= w.size && time.Since(w.roundStartedAt) >= minRoundDuration {
 		w.endRound()
 	}
 }
