@@ -47,7 +47,8 @@ func (m *maintainer) scrub() {
 }
 
 // VerifyState checks every table, and every body that the state keeps in the log, on half of the processors. It may run
-// concurrently with any other method. It stops without an error once ctx ends, and skips a state that has just been staged.
+// concurrently with any other method. It stops without an error once ctx ends, and skips a state that has just
+// been staged.
 func (s *Store) VerifyState(ctx context.Context) error {
 	if s.isVerified {
 		return nil
