@@ -65,7 +65,7 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 	}
 	if !slices.Contains(group, f.original) {
 		p.endFallback()
-		index := slices.IndexFunc(group, hasKeylessRun)
+		index := slices.IndexFunc(group, involvesKeylessWorker)
 		if index < 0 || clock.leadTime < p.getAllowance(group[index])*time.Duration(len(group)+clock.finishedCount) {
 			return
 		}
@@ -78,9 +78,15 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 	p.chargeWaitTime(f.job, elapsedTime)
 }
 
-func hasKeylessRun(j *Job) bool {
-	return slices.ContainsFunc(j.proof.runs, func(r *run) bool { return !r.worker.IsExecutor() })
+// involvesKeylessWorker also counts a worker that only sends results, because each of its parts costs a join.
+func involvesKeylessWorker(j *Job) bool {
+	return j.proof.hasKeylessResult ||
+		slices.ContainsFunc(j.proof.runs, func(r *run) bool { return !r.worker.IsExecutor() })
 }
+
+// yieldsToFallback reports whether the second proof takes the slot of a task of its own group. getAllowance leaves no
+// time to wait for a leaf.
+func yieldsToFallback(r *run) bool { return r.Kind == fleet.KindLeaf && !r.IsFallback }
 
 func (p *Planner) endFallback() {
 	if f := &p.fallback; f.job != nil {

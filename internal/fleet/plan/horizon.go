@@ -29,7 +29,8 @@ func (r *round) getHorizon(j *Job, work time.Duration, isClassWide bool) time.Du
 		capacities[0].speed += speed * float64(w.countFreeSlots())
 		for _, running := range w.runs {
 			rank := running.getRank()
-			isLater := rank.Class > j.Rank.Class || (!isClassWide && rank.CompareGroups(j.Rank) > 0)
+			isLater := rank.Class > j.Rank.Class || (!isClassWide && rank.CompareGroups(j.Rank) > 0) ||
+				(isFallback && yieldsToFallback(running))
 			switch {
 			case running.IsCancellable && isLater && (isFallback || r.canAffordLoss(running)):
 				capacities[0].speed += speed

@@ -119,13 +119,10 @@ func (p *Planner) agreesWithTrace(j *Job, part fleet.Part) bool {
 		part.PreRoot == j.trace[start].Root && part.PostRoot == j.trace[end].Root
 }
 
-// acceptResult uses the result of a leaf, a join or a wrap, and returns false unless it agrees with the trace.
-func (p *Planner) acceptResult(j *Job, result fleet.Result) bool {
-	part := result.Part
-	if !p.agreesWithTrace(j, part) {
-		return false
-	}
-	switch {
+// acceptResult uses the result of a leaf, a join or a wrap, if it agrees with the trace.
+func (p *Planner) acceptResult(j *Job, result fleet.Result) {
+	switch part := result.Part; {
+	case !p.agreesWithTrace(j, part):
 	case result.Kind == fleet.KindWrap:
 		j.isWrapped = j.isWrapped || part.CountBlocks() == p.layout.BlockCount
 	case j.canUseRange(part.Range):
@@ -133,16 +130,18 @@ func (p *Planner) acceptResult(j *Job, result fleet.Result) bool {
 		j.parts = append(j.parts, part)
 		slices.SortFunc(j.parts, func(a, b fleet.Part) int { return a.Start - b.Start })
 	}
-	return true
 }
 
 func overlaps(a, b fleet.Range) bool { return a.Start < b.End && b.Start < a.End }
 
+func contains(outer, inner fleet.Range) bool {
+	return outer.Start <= inner.Start && inner.End <= outer.End
+}
+
 // canUseRange reports whether a proof of blocks would be new, and would contain each part that it overlaps.
 func (j *Job) canUseRange(blocks fleet.Range) bool {
 	return !slices.ContainsFunc(j.parts, func(part fleet.Part) bool {
-		return part.Range == blocks ||
-			(overlaps(part.Range, blocks) && (part.Start < blocks.Start || part.End > blocks.End))
+		return part.Range == blocks || (overlaps(part.Range, blocks) && !contains(blocks, part.Range))
 	})
 }
 

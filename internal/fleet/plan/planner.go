@@ -14,7 +14,8 @@ import (
 const (
 	// retainedProofCount holds two of the longest epochs, because a result from before the seal must last until then.
 	retainedProofCount = 2 * protocol.MaxSegmentCount
-	// maxIdleResultCount limits the results of those proofs together. An unsplit proof has two.
+	// maxIdleResultCount limits the results of those proofs together. An unsplit proof has two. It also
+	// limits what keyless workers add to the other proofs.
 	maxIdleResultCount = 8 * retainedProofCount
 	// maxInputInterval is exceeded only in a pause, because the local worker's reports are inputs.
 	maxInputInterval = 2 * fleet.ReportInterval
@@ -46,10 +47,10 @@ type Planner struct {
 	// proofs holds those with a job or a running task, and idleProofs the others that have a result.
 	proofs     map[proofKey]*proof
 	idleProofs lru.BasicLRU[proofKey, *proof]
-	// idleResultCount counts the results of idleProofs.
-	idleResultCount int
-	head            chainHead
-	actions         Actions
+	// activeResultCount counts the results of proofs, and idleResultCount those of idleProofs.
+	activeResultCount, idleResultCount int
+	head                               chainHead
+	actions                            Actions
 }
 
 // Actions is work for the caller.

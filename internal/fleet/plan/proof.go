@@ -12,6 +12,9 @@ const (
 	overheadPercent = 35
 	// maxRetainedResults is twice what the finest split yields. Only a faulty worker reaches it.
 	maxRetainedResults = 4 * fleet.MaxStepCount
+	// maxRunCount is the number of a proof's tasks from which the planner ignores those that keyless workers claim to
+	// run for other planners. Many steps of a plan take time in proportion to that number.
+	maxRunCount = 4 * fleet.MaxStepCount
 )
 
 type proofKey struct {
@@ -26,6 +29,8 @@ type proof struct {
 	runs []*run
 	// results are the workers' unchecked claims. A later job checks them against its own trace.
 	results []fleet.Result
+	// hasKeylessResult means that a keyless worker has had a say in how the segment is divided.
+	hasKeylessResult bool
 	// executedEnd is the block index that finished passes have reached.
 	executedEnd int
 	// overhead is the spent part of the budget. A fault resets it, so that the lost blocks can be split again.
@@ -44,6 +49,7 @@ func (p *Planner) acquireProof(job fleet.Job, isFallback bool) *proof {
 		}
 		p.idleProofs.Remove(key)
 		p.idleResultCount -= len(retained.results)
+		p.activeResultCount += len(retained.results)
 		p.proofs[key] = retained
 	}
 	return p.proofs[key]
@@ -58,6 +64,7 @@ func (p *Planner) releaseProof(f *proof) {
 		return
 	}
 	p.idleResultCount += len(f.results)
+	p.activeResultCount -= len(f.results)
 	for p.idleProofs.Len() == retainedProofCount || p.idleResultCount > maxIdleResultCount {
 		_, oldest, _ := p.idleProofs.RemoveOldest()
 		p.idleResultCount -= len(oldest.results)
@@ -75,13 +82,21 @@ func (f *proof) getLeadingJob() *Job {
 
 func compareJobs(a, b *Job) int { return a.Rank.Compare(b.Rank) }
 
-func (f *proof) retainResult(result fleet.Result) {
+// retainResult keeps a result for later jobs, unless it is a duplicate or exceeds a limit.
+func (p *Planner) retainResult(f *proof, w *Worker, result fleet.Result) {
+	if !w.IsExecutor() {
+		f.hasKeylessResult = true
+		if p.activeResultCount >= maxIdleResultCount {
+			return
+		}
+	}
 	isEqual := func(other fleet.Result) bool {
 		return other.Kind == result.Kind && other.Range == result.Range &&
 			other.Part.PreRoot == result.Part.PreRoot && other.Part.PostRoot == result.Part.PostRoot
 	}
 	if len(f.results) < maxRetainedResults && !slices.ContainsFunc(f.results, isEqual) {
 		f.results = append(f.results, result)
+		p.activeResultCount++
 	}
 }
 

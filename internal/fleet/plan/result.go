@@ -1,6 +1,10 @@
 package plan
 
-import "arbiter/internal/fleet"
+import (
+	"slices"
+
+	"arbiter/internal/fleet"
+)
 
 // observeResult blames a worker only for a task that this planner has ordered. Another planner can order nonsense.
 func (p *Planner) observeResult(w *Worker, result fleet.Result) {
@@ -24,7 +28,7 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 	case result.Kind == fleet.KindExecute:
 		f.executedEnd = max(f.executedEnd, result.End)
 	default:
-		f.retainResult(result)
+		p.retainResult(f, w, result)
 	}
 	for _, j := range f.jobs {
 		j.work++
@@ -40,7 +44,10 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 				p.penalizeFailure(w, j.Rank)
 			}
 		case result.Kind != fleet.KindExecute:
-			isAccepted := p.acceptResult(j, result)
+			isAccepted := p.agreesWithTrace(j, result.Part)
+			if w.IsExecutor() || !p.cutsExecutorRun(j, result.Range) {
+				p.acceptResult(j, result)
+			}
 			if isOrdered {
 				p.rateWorker(w, j, result.Kind, isAccepted)
 			}
@@ -49,6 +56,15 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 			}
 		}
 	}
+}
+
+// cutsExecutorRun reports whether a part for blocks would make an executor's task useless without replacing all of it.
+// A keyless worker could do that again and again, each time just before the task ends.
+func (p *Planner) cutsExecutorRun(j *Job, blocks fleet.Range) bool {
+	return slices.ContainsFunc(j.proof.runs, func(r *run) bool {
+		return r.worker.IsExecutor() && (r.Kind == fleet.KindLeaf || r.Kind == fleet.KindJoin) &&
+			overlaps(r.Range, blocks) && !contains(r.Range, blocks) && !contains(blocks, r.Range) && p.isActive(j, r)
+	})
 }
 
 func (p *Planner) observeExecution(j *Job, result fleet.Result) {

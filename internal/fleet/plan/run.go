@@ -36,6 +36,10 @@ type run struct {
 func (p *Planner) updateRun(w *Worker, status fleet.Status) (needsPlan bool) {
 	r := w.runsByID[status.TaskID]
 	if r == nil {
+		f := p.proofs[proofKey{status.Job.RemoveSeal(), status.IsFallback}]
+		if f != nil && len(f.runs) >= maxRunCount && !w.IsExecutor() {
+			return false
+		}
 		r, needsPlan = p.addRun(w, fleet.Status{TaskID: status.TaskID}), true
 	}
 	if status.Work > r.Work {

@@ -212,13 +212,17 @@ func (r *round) listVictims(includesExpensive bool) []*run {
 func (r *round) findVictim(task request) *run {
 	j := task.job
 	isFallback, hasNoSlot := j.proof.key.isFallback, !r.hasActiveRun(j)
-	if r.lastRank.CompareGroups(j.Rank) > 0 {
+	if isFallback || r.lastRank.CompareGroups(j.Rank) > 0 {
 		for _, victim := range r.listVictims(isFallback || (hasNoSlot && r.lastRank.Class > j.Rank.Class)) {
 			rank := victim.getRank()
 			if victim.isRemoved {
 				continue
 			}
-			if rank.CompareGroups(j.Rank) <= 0 {
+			if order := rank.CompareGroups(j.Rank); order == 0 && isFallback {
+				if !yieldsToFallback(victim) {
+					continue
+				}
+			} else if order <= 0 {
 				break
 			}
 			if (isFallback || (hasNoSlot && rank.Class > j.Rank.Class) || r.canAffordLoss(victim)) &&

@@ -1,0 +1,113 @@
+package plan_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/fleet"
+	"arbiter/internal/fleet/cost"
+	"arbiter/internal/fleet/plan"
+)
+
+// sendReport reports for a worker that plantest does not simulate, and that must therefore have no free slot.
+func (s *simulation) sendReport(w *plan.Worker, report fleet.Report) {
+	s.ObserveReport(time.Unix(1, 0).Add(s.Now), w, report)
+	s.Wake()
+}
+
+// newLeafResult returns a correct result of plantest's trace.
+func newLeafResult(job fleet.Job, start, end int) fleet.Result {
+	part := fleet.Part{Range: fleet.Range{Start: start, End: end}}
+	part.PreRoot[0], part.PostRoot[0] = byte(start), byte(end)
+	return fleet.Result{TaskID: fleet.TaskID{Job: job, Kind: fleet.KindLeaf, Range: part.Range}, Part: part}
+}
+
+// The worker has no slot. Just before the executors' leaves end, it sends a part that overlaps the end of each.
+func TestUnorderedPartsDoNotDiscardTheExecutorsLeaves(t *testing.T) {
+	t.Parallel()
+	for interval := time.Second; interval < 10*time.Second; interval += time.Second {
+		s := newSimulation(t, cost.Default, 1, 1)
+		w, j := s.AddKeylessWorker("a", "address"), s.submitEpoch(1, 1, fleet.ClassRequired)[0]
+		for radius := 1; s.finishTimes[j] == 0 && radius <= stepCount/4; radius++ {
+			s.AdvanceTo(s.Now + interval)
+			s.sendReport(w, fleet.Report{Results: []fleet.Result{newLeafResult(j.Job, 30-radius, 30+2*radius)}})
+		}
+		s.waitForJobs(j)
+		require.LessOrEqual(t, s.finishTimes[j], proofCost, "interval %s", interval)
+	}
+}
+
+// The worker has no slot, and sends every second step as a part. The 59 joins cost three proofs.
+func TestUnorderedPartsDoNotFragmentAProofBeyondItsBound(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, cost.Expensive, 1, 1, 1)
+	var report fleet.Report
+	for step := 0; step < stepCount; step += 2 {
+		report.Results = append(report.Results, newLeafResult(newJob(1, 0), step, step+1))
+	}
+	s.sendReport(s.AddKeylessWorker("a", "address"), report)
+	s.requireDelay(proofCost, s.submitEpoch(1, 1, fleet.ClassRequired)...)
+}
+
+// The workers have many slots, and claim to hold no segment.
+func TestUnusableSlotsDoNotDelayTheExecutors(t *testing.T) {
+	t.Parallel()
+	for _, profile := range []cost.Profile{cost.Default, cost.Expensive} {
+		for slotCount := 2; slotCount <= 4; slotCount++ {
+			s := newSimulation(t, profile, slotCount)
+			s.FetchTime = time.Hour
+			s.StartKeylessWorker(1000).Holdings = fleet.Holdings{IsPartial: true, IsFetching: true}
+			s.AdvanceTo(time.Second)
+			s.requireDelay(proofCost, s.submitEpoch(1, 1, fleet.ClassRequired)...)
+		}
+	}
+}
+
+// The worker claims to run a leaf for another planner, and replaces it before it is overdue.
+func TestInventedTasksDelayNoEpochBeyondItsBound(t *testing.T) {
+	t.Parallel()
+	for _, jobCount := range []int{1, 3} {
+		s := newSimulation(t, cost.Default, 7, 7, 7)
+		w, jobs := s.AddKeylessWorker("a", "address"), s.submitEpoch(1, jobCount, fleet.ClassRequired)
+		for s.Now < time.Duration(jobCount)*proofCost {
+			report := fleet.Report{SlotCount: jobCount}
+			for _, j := range jobs {
+				report.Tasks = append(report.Tasks, fleet.Status{
+					TaskID:   newLeafResult(j.Job, 0, stepCount).TaskID,
+					Progress: fleet.Progress{Work: uint64(s.Now), CPUTime: 1},
+				})
+			}
+			s.sendReport(w, report)
+			s.AdvanceTo(s.Now + 100*ms)
+		}
+		require.Len(t, s.finishTimes, jobCount)
+	}
+}
+
+// BenchmarkInventedTasks measures one report of each of 32 workers that replace all their tasks for one proof.
+func BenchmarkInventedTasks(b *testing.B) {
+	s := newSimulation(b, cost.Default, 1)
+	s.submitEpoch(1, 1, fleet.ClassRequired)
+	var workers []*plan.Worker
+	for range 32 {
+		workers = append(workers, s.AddKeylessWorker("a", "address"))
+	}
+	job := newJob(1, 0)
+	sendReports := func() {
+		job.InputsRoot[2]++
+		for _, w := range workers {
+			report := fleet.Report{SlotCount: fleet.MaxSlotCount}
+			for index := range fleet.MaxSlotCount {
+				job.InputsRoot[0], job.InputsRoot[1] = byte(index), byte(index>>8)
+				report.Tasks = append(report.Tasks, fleet.Status{TaskID: newLeafResult(job, 0, 1).TaskID})
+			}
+			s.sendReport(w, report)
+		}
+	}
+	sendReports()
+	for b.Loop() {
+		sendReports()
+	}
+}
