@@ -41,7 +41,8 @@ The first version kept the old rule: a job without a reliable attempt is also gi
 
 The worse end of the second row seems to be the planner's. It counted the tasks that the other planner had cancelled, and orders that
 had lost a race, as faults of workers: 852 of 857 faults in the run with pauses. Jobs with several faults use only the executors' three
-slots. I did not confirm that in the large run.
+slots. I did not confirm that in the large run. Once the planner counted neither, merged its reports, and left a withdrawn job's
+running tasks to the other planner, the same run took 41.3 s and had no failover.
 
 A silent planner gets no penalty, because provers differ in whether they notice a pause, and a penalty at one of them would keep two
 planners active for a minute. A penalty that is deserved lasts until the prover has no job.
@@ -61,14 +62,18 @@ That removes the retained traces from the path of sealed jobs, and with them bot
 [the review](split-proofs-review.md#false-receipts) by construction. An OP Stack chain and the jobs before the seal still read outputs. A
 node without the route is read through outputs too, and votes on the same value.
 
-Four reads run at once, the most urgent first, and the 0.5 s count from the start of a read. The first version read each block with a
+Eight reads run at once, the most urgent first, and the 0.5 s count from the start of a read. The first version read each block with a
 point lookup, which cost a node 9 us. An iterator costs 1.6 us, or 1.2 s of CPU time for the whole backlog.
+
+With 1,000 workers on 32 cores, the last trace still arrived only after 9.7 s. Each read took the queue's mutex before and after it,
+and so could wait for two plans. The reads now have their own mutex, and eight run at once instead of four. At 4,003 slots, together
+with the planner's changes of that hour, the last job got its trace after 1.7 s instead of 4.2 s.
 
 ## Several provers
 
 Provers with different beneficiaries had different jobs. The stand-in's proof doesn't depend on the beneficiary, so a session's jobs
-have none in the planner, and the executor signs once for each. Outsiders don't share those proofs, or they could take the rewards
-without any work.
+all name one reserved address in the planner, and the executor signs once for each prover. Outsiders may not name it, or they could burn
+the rewards without any work. It was the zero address at first, which broke an OP Stack test whose guest names that.
 
 That left the flood. 50 identities posted 8 roots each, against 67 slots:
 
@@ -92,14 +97,15 @@ by more than 2%.
 
 | Case | Result |
 |---|---|
-| `--validity`, 100 epochs on 4,003 slots; limit 30 s | 36.4 s. The planner had 0.22 cores and 185 MB, and the prover 81 MB |
+| `--validity`, 100 epochs on 4,003 slots; limit 30 s | 36.4 s at first, and 34.7 s in the end. The planner had 0.29 cores and 204 MB |
+| the same, 200 epochs on 8,003 slots, with the three cores saturated | 41.3 s. The planner had 0.37 cores and 340 MB |
 | the same, 25 epochs on 1,003 slots | 34.3 s |
 | 1,000 attackers in 200 epochs on 1,003 slots | 22.9 s from the first wrong claim |
 | one attacker during a backlog of 50 epochs on 2,003 slots | 3.0 s from its claim |
 | 60 attackers on 67 slots: no fault; planner killed; only prover killed | 18.5 s; 20.0 s; 18.5 s |
 
-Three cores can't run 8,000 sleeping slots: the workers' wake-ups alone took half of them. With 12,000 jobs the planner's process
-peaked at 290 MB and the prover at 108 MB. The prover used a tenth of a core, 70% of it for its pass over all jobs every 100 ms.
+At 8,000 slots the workers' wake-ups alone took half of the three cores. With 12,000 jobs
+the prover peaked at 108 MB. The prover used a tenth of a core, 70% of it for its pass over all jobs every 100 ms.
 
 I expected the schedule, the receipts and the 200 validity proofs to be the next limit. In the profile they were under 10% of the prover.
 The last root followed the last task by 0.01 to 0.03 s.
@@ -108,4 +114,5 @@ The last root followed the last task by 0.01 to 0.03 s.
 
 The checker was wrong, and the prover is unchanged. A process that has ended may now also count the backers of wrong children of correct
 claims that were orphaned, but no more than the attackers that its last sample still had. For a prover that outlives its disputes that
-is 0, so the check is the same as before.
+is 0, so the check is the same as before. The seed passed afterwards. Its timing differs between runs, so only a unit test shows
+the new allowance.

@@ -73,9 +73,9 @@ func (h *handler) proveFor(
 	if err != nil {
 		return err
 	}
-	// A session's jobs have no beneficiary in the queue, and a guest could otherwise have their rewards burned.
-	if caller != ownProvers && job.Beneficiary == (protocol.Address{}) {
-		return status.Error(codes.InvalidArgument, "beneficiary is the zero address")
+	// With that receipt, a guest could have the rewards of the deployment's proofs burned.
+	if caller != ownProvers && job.Beneficiary == sharedBeneficiary {
+		return status.Errorf(codes.InvalidArgument, "beneficiary %s is reserved", job.Beneficiary)
 	}
 	// executor.proto states no purpose, so the job has the one that trusts the least.
 	c := describeCall(caller, &queuepb.Request{Job: request, Purpose: PurposeCheck})

@@ -29,6 +29,9 @@ const (
 	maxSigningCount = 32
 )
 
+// sharedBeneficiary is that of every session's job in the planner. Nobody has its key.
+var sharedBeneficiary = protocol.Address([]byte("arbiter-shared-proof"))
+
 // queueService serves the deployment's provers.
 type queueService struct {
 	queuepb.UnimplementedQueueServer
@@ -156,7 +159,7 @@ func (s *session) openCall(now time.Time, request *queuepb.Request) {
 	}
 	// Only the signature names the beneficiary, so provers with different ones share the proof.
 	shared := job
-	shared.Beneficiary = protocol.Address{}
+	shared.Beneficiary = sharedBeneficiary
 	if err == nil {
 		err = s.queue.addCall(now, shared, c)
 	}

@@ -197,7 +197,7 @@ func TestLaterSessionsLearnTheRequiredJobsOfTheOldest(t *testing.T) {
 func TestGuestGetsNoReceiptFromTheProofOfASession(t *testing.T) {
 	f, server := startWithArbiter(t)
 	job := f.newJob(0)
-	job.Beneficiary = protocol.Address{}
+	job.Beneficiary = sharedBeneficiary
 	_, err := f.connectBondedGuest(t, server, f.config.PublicListen).Prove(t.Context(), job)
 	require.ErrorIs(t, err, ErrRefused)
 }
@@ -306,7 +306,9 @@ func TestHandedOverJobLeavesItsTasksToTheOtherPlanner(t *testing.T) {
 		}
 		apply(Request{Job: newSimulatedJob(0), Purpose: PurposeRequired})
 		time.Sleep(expected / 2)
-		second := s.openCall(ownCall, newSimulatedJob(0))
+		shared := newSimulatedJob(0)
+		shared.Beneficiary = sharedBeneficiary
+		second := s.openCall(ownCall, shared)
 		apply(Request{IsWithdrawn: true, IsHandedOver: true})
 		require.InDelta(t, expected, s.waitForProof(s.queue, second), float64(simulatedModel.Join()))
 	})
