@@ -118,7 +118,7 @@ func (c *cluster) insertProxies() error {
 			return err
 		}
 		c.proxies[process.Host] = proxy
-		replacements = append(replacements, process.GetRPCURL(), proxy.URL)
+		replacements = append(replacements, process.GetRPCURL(), proxy.URL, "https://"+process.RPCAddress, proxy.URL)
 	}
 	readers := c.GetProcesses(deployment.Node, deployment.Proposer, deployment.Prover, deployment.Monitor)
 	for _, process := range readers {
