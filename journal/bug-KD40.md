@@ -19,6 +19,34 @@ times of five. **88109 still failed four times of five,** by 171 to 376 ms.
 
 **Cost.** Up to 100 pings a second to each unready peer.
 
-**What remains.** The second loss. A new leader that made up the time could take it from a window in which nobody could
-submit, so safety needs the loss. The check is unchanged.
-`TestLeaderChangesDoNotStretchAWindow` is the expected failure: five transfers of the leadership lose over 250 ms.
+**What remained.** The second loss. A new leader that made up the time could take it from a window in which nobody could
+submit, so safety seemed to need the loss.
+
+## Rule version 5: a bounded time credit
+
+A new leader now continues its predecessor's clock. It adds the time since the last entry reached it, which never exceeds the real time
+between two entries, and stays within the predecessor's cap. It adds nothing after 1 s without an entry. The entry that carries the credit is
+marked, and the state machine refuses to offer more than 1 s in all while any one claim is pending.
+
+| option for the limit | why not |
+|---|---|
+| a token bucket in each leader's memory | a restart forgets it, and a conservative restart has no credit for a whole window |
+| a sliding window of W in the state | it would take 1 s for each W from a fallback window of 7 days |
+| **the credits since the oldest pending claim's proposal, in the state** | chosen. It is exact for every kind of window |
+
+| build | `delay_bound` margin of seed 88109, six cores |
+|---|---|
+| no credit | -245 ms |
+| a credit if a majority is ready and the leader has seen the last entry arrive | -375 ms: it was hardly ever granted |
+| with the three changes below | 238 and 265 ms |
+
+Those three were not measured alone. Right after an election no majority is known to be ready, so that condition is gone. A restarted voter
+campaigns first and has seen no entry, so a voter with an equal log sends it its own reading. And the clock stood for 110 ms after a restart, while
+pings waited for their interval: a ping now follows a reconnection at once, and an unready replica pings every 10 ms.
+
+**Tests.** `TestLeaderChangesDoNotStretchAWindow`, which was the expected failure, `TestLeaderChangesTakeAtMostOneSecondFromAWindow` and
+`TestTimeCreditsTakeAtMostOneSecondFromEachClaim`.
+
+**Limits.** Changes beyond 1 s for one claim count as outages, and delay it. The credit includes up to 80 ms before each change in which the old
+leader still served, so an idle cluster spends it on about twelve transfers or two frozen leaders. Time in which the leader waits for a ready
+majority is not made up.

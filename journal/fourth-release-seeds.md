@@ -24,7 +24,7 @@ These seeds failed. Each missed only a time limit.
 
 | seed | cores | violation | state |
 |---|---|---|---|
-| 88109, 88112 | 6 | `delay_bound` | bug-KD40.md. 88109 is open. |
+| 88109, 88112 | 6 | `delay_bound` | bug-KD40.md. 88109 passes from rule version 5. |
 | 1 | 6 | `delay_bound`, by 89 ms in one run of five | bug-stalled-signer.md. It passed 12 of 12 on eight cores before that fix, so passing proves little. |
 | 91214 | 6 | `honest_proposal`: 288 ms against 250 | Undiagnosed and not repeated, with 5.9 s of starvation. |
 | 92003, `--combined-attack` | 10 | `honest_proposal`: 2.35 s against 2.25 | Undiagnosed and not repeated, with 7.5 s of starvation. |
@@ -37,3 +37,16 @@ These seeds failed. Each missed only a time limit.
 
 The last three misses of the 250 ms limit follow the final `rollup_restart`. That need not be their cause: the limit applies
 only outside faults, and each of 34 sampled runs had its smallest margin after second 75.
+
+## A later look at `honest_proposal`
+
+The histories of the misses were gone, so we split the delay of 110 epochs outside faults into the seal's commit, the agents' read and the
+proposal's commit. They came from short runs on three cores each, and from two full ones. None exceeded 128 ms.
+
+- In most of the slowest, all three steps were slow together, at 20-50 ms each. That is a lack of CPU, and no timer.
+- The slowest spent 120 ms in the read with no starvation, for the first epoch after the rollup nodes had started.
+
+Reading found a timer that fits the latter and seed 100007. While the rollup nodes fail, an agent's retry delay grows to 100 ms, and it stayed
+there when the first seal arrived. One more error after the restart, such as that of a node which is still behind, made it 200 ms. A seal now ends
+that delay and resets it, if most nodes were failing (`TestFailuresBeforeASealDoNotDelayItsEpoch`). No run reproduced a miss, so this is an
+inference, and the known violation stays listed.

@@ -35,3 +35,29 @@ Four voters ran, with round trips up to 80 ms, and the two with the latest entri
 two split votes; the logs don't record votes. The precedence between crossing pre-votes had counted from the start of the process, and had mostly expired
 when the store was open. It now counts from the start of Raft. Two candidates of one term also order their next campaigns by log and ID (96dadb3).
 The only fault run of that change had a load average near 90 on 8 cores, and was starved for 42 s. It broke `resumption` and `honest_proposal`, and nothing else.
+
+## A bare majority on delayed links
+
+CI's fault seed passed by only 0.2-0.5 s. On simulated time, with two of three voters and round trips of 80 ms, the 1,508 ms were:
+
+| step | ms |
+|---|---|
+| TLS, HTTP/2 and the first ping | 244 |
+| the wait for the absent voter's report of a rollback | 820 |
+| pre-vote and vote | 160 |
+| the first commit, a read barrier and the state hash | 200 |
+| the write | 80 |
+
+The wait guards against a loss of data, so it keeps its 800 ms. It began at the first status, to be sure that the network is up. A peer's
+certificate shows that two round trips earlier, so the wait for a voter without a connection now starts then (`witness_absence.go`). Its result
+counts only if the majority that then takes part in Raft was reachable throughout. That gave 1,326 ms. A first attempt shortened only the retries of
+a refused connection, and gained nothing beside a silent host.
+
+| `--faults power_loss,delay --duration 50s` | smallest margin, seed 1 | seed 2 |
+|---|---|---|
+| before, on five cores ([ci-schedule.md](ci-schedule.md)) | 449 ms | 505 ms |
+| now, on six cores of a shared machine | 674 ms | 697 ms |
+
+The whole seed 1 had margins of 537, 540 and 877 ms, against 406, 699 and 768 ms before. The delays that its power loss meets differ between runs,
+so those few show only the lower end. Running the pre-vote during the wait would gain 80 ms more, but would send Raft messages from a disk that
+may have been rolled back.

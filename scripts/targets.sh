@@ -136,7 +136,8 @@ for slot_count in 1 2 4 8 16 24; do
 	check_field maxExcessDelayMs '<=' "1.1 * ($one_slot_ms) / $slot_count - $(read_field "$row" floodLeadMs)"
 done
 
-if [[ -z ${ETCD:-} ]] && { is_selected failover || is_selected long-etcd-small || is_selected long-etcd-large; }; then
+if [[ -z ${ETCD:-} ]] && { is_selected failover || is_selected long-etcd-small || is_selected long-etcd-large ||
+	is_selected long-slow-leader; }; then
 	ETCD=$temporary_directory/etcd
 	go build -C tools/etcd -o "$ETCD" go.etcd.io/etcd/server/v3
 fi
@@ -165,6 +166,11 @@ check_trials() {
 
 run_row long-partition compare --etcd none --phases partition --failover-trials 30
 check_trials partitionTrialsMs 700
+run_row long-slow-leader compare --etcd "${ETCD:-}" --phases slow --writes 280000
+for fault in latency gradualLatency intermittentLatency bandwidth loss cpu disk; do
+	check_field "arbiter.slowLeaders.$fault.maxMs" '<=' 2000
+	for system in arbiter etcd; do check_field "$system.slowLeaders.$fault.p99Ms"; done
+done
 run_row long-snapshot compare --etcd none --phases snapshot --writes 200000
 check_trials snapshotTrialsMs 2000
 

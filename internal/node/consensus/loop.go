@@ -73,7 +73,7 @@ func newLoop(n *Incarnation) (*loop, error) {
 	l.slowLeader = &slowLeaderDetector{
 		node: node, prober: &prober{node: node}, elector: l.elector, pending: n.pending, peers: d.peers,
 		metrics: d.metrics, logger: d.options.Logger, checkServing: n.checkServing,
-		tickedAt: node.now, complainedAt: map[uint64]time.Duration{},
+		tickedAt: node.now, complaints: map[uint64]complaint{},
 	}
 	l.forks = &forkFilter{
 		node: node, initialCommitIndex: n.initialCommitIndex, falseAcks: map[uint64]storage.Position{},

@@ -34,6 +34,8 @@ const (
 	improvementDuration = 500 * time.Millisecond
 	// repeatedImprovementDuration applies after a repeated dismissal. It outlasts the gaps in the role's load.
 	repeatedImprovementDuration = 5 * time.Second
+	// maxToleranceDuration ends the effect of a repeated dismissal, whose leaders may merely have failed in turn.
+	maxToleranceDuration = 30 * time.Second
 )
 
 func isMuchSlower(latency, reference time.Duration) bool {
@@ -48,6 +50,12 @@ type dismissal struct {
 	// isRepeated means that the leader had not done better than a dismissed predecessor. The slowness then follows the
 	// role, as when replication saturates every voter's link, so only delays beyond 1.5 times latency count.
 	isRepeated bool
+}
+
+// complaint is one voter's proposal of a dismissal.
+type complaint struct {
+	dismissal
+	arrivedAt time.Duration
 }
 
 type latencySample struct{ at, latency time.Duration }
@@ -73,12 +81,12 @@ type slowLeaderDetector struct {
 	delay, countedUntil time.Duration
 	// peakLatency is the highest latency that is part of delay.
 	peakLatency time.Duration
-	// complainedAt maps a voter's ID to the arrival of its last complaint about the leader of term.
-	complainedAt map[uint64]time.Duration
+	// complaints maps a voter's ID to its last complaint about the leader of term.
+	complaints map[uint64]complaint
 
 	last dismissal
-	// ignoresUntil is when this member follows the leader of last.term again, unless another has been elected.
-	ignoresUntil time.Duration
+	// dismissedAt is when last arrived.
+	dismissedAt time.Duration
 	// unimprovedAt is the last time at which no leader was doing better than the dismissed one.
 	unimprovedAt time.Duration
 }
@@ -98,11 +106,11 @@ func (d *slowLeaderDetector) tick() {
 	reference := d.addReference(max(current, interval-d.elector.getTickInterval()), latency)
 	if status.GetTerm() != d.term || status.Lead == raft.None || status.Lead == node.id {
 		d.term, d.delay, d.countedUntil, d.unimprovedAt = status.GetTerm(), 0, node.now, node.now
-		clear(d.complainedAt)
+		clear(d.complaints)
 		return
 	}
 	d.forgetDismissalIfImproved(latency, min(current, d.elector.getRoundTrip()))
-	isTolerated := d.last.isRepeated && latency <= d.last.latency*3/2
+	isTolerated := d.last.isRepeated && node.now-d.dismissedAt < maxToleranceDuration && latency <= d.last.latency*3/2
 	canReplace := hasAlternative && !d.isEarlierRelease(status.Lead) && d.checkServing() == nil
 	switch {
 	case !canReplace, isMuchSlower(reference, latency):
@@ -157,29 +165,40 @@ func (d *slowLeaderDetector) forgetDismissalIfImproved(latency, reference time.D
 	}
 }
 
-// complain dismisses the leader if a majority complains.
+// complain dismisses the leader if a majority complains. The dismissal has only what all complaints agree on, because
+// a single voter's own links can be what is slow.
 func (d *slowLeaderDetector) complain() {
 	node := d.node
 	members := node.getApplied().Members
-	d.complainedAt[node.id] = node.now
-	complaintCount := 0
+	own := dismissal{term: d.term, latency: d.peakLatency, isRepeated: d.last.latency != 0}
+	d.complaints[node.id] = complaint{own, node.now}
+	agreed, complaintCount := own, 0
 	for _, id := range members.VoterIDs {
-		if at, exists := d.complainedAt[id]; exists && node.now-at <= complaintTicks*d.elector.getTickInterval() {
+		if c, exists := d.complaints[id]; exists && node.now-c.arrivedAt <= complaintTicks*d.elector.getTickInterval() {
+			agreed.latency, agreed.isRepeated = min(agreed.latency, c.latency), agreed.isRepeated && c.isRepeated
 			complaintCount++
 		}
 	}
-	kind := peerapi.MsgComplaint
+	kind, sent := peerapi.MsgComplaint, own
 	if complaintCount >= members.GetMajority() {
-		kind = peerapi.MsgDismissal
+		kind, sent = peerapi.MsgDismissal, agreed
 	}
 	for _, id := range members.VoterIDs {
-		if kind == peerapi.MsgDismissal || id != node.id {
-			node.router.sendMessages(&raftpb.Message{
-				Type: &kind, From: &node.id, To: &id,
-				LogTerm: new(d.term), Index: new(uint64(d.peakLatency)), Reject: new(d.last.latency != 0),
-			})
-		}
+		node.router.sendMessages(&raftpb.Message{
+			Type: &kind, From: &node.id, To: &id,
+			LogTerm: &sent.term, Index: new(uint64(sent.latency)), Reject: &sent.isRepeated,
+		})
 	}
+}
+
+func decodeDismissal(message *raftpb.Message) dismissal {
+	return dismissal{message.GetLogTerm(), time.Duration(message.GetIndex()), message.GetReject()}
+}
+
+// isIgnored reports whether the leader of term has been dismissed. That lasts only for an election timeout, after which
+// the members follow it again unless they have elected another.
+func (d *slowLeaderDetector) isIgnored(term uint64) bool {
+	return term == d.last.term && d.node.now < d.dismissedAt+d.elector.electionTimeout
 }
 
 // handleMessage reports whether the message is consumed: one about slow leaders, or one from a dismissed leader.
@@ -191,12 +210,12 @@ func (d *slowLeaderDetector) handleMessage(message *raftpb.Message) bool {
 		d.prober.recordAnswer(message)
 	case peerapi.MsgComplaint:
 		if message.GetLogTerm() == d.term {
-			d.complainedAt[message.GetFrom()] = d.node.now
+			d.complaints[message.GetFrom()] = complaint{decodeDismissal(message), d.node.now}
 		}
 	case peerapi.MsgDismissal:
-		d.dismissLeader(dismissal{message.GetLogTerm(), time.Duration(message.GetIndex()), message.GetReject()})
+		d.dismissLeader(decodeDismissal(message))
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		return message.GetTerm() == d.last.term && d.node.now < d.ignoresUntil
+		return d.isIgnored(message.GetTerm())
 	default:
 		return false
 	}
@@ -205,14 +224,14 @@ func (d *slowLeaderDetector) handleMessage(message *raftpb.Message) bool {
 
 func (d *slowLeaderDetector) dismissLeader(decided dismissal) {
 	node := d.node
-	if decided.term < d.last.term || (decided.term == d.last.term && node.now < d.ignoresUntil) {
+	if decided.term < d.last.term || d.isIgnored(decided.term) {
 		return
 	}
 	if decided.term == d.elector.lastOwnTerm && decided.term != d.last.term {
 		d.metrics.SlowLeaderTransferCount.Add(1)
 		d.logger.Warn("a majority replaces this leader, because it is much slower", "latency", decided.latency)
 	}
-	d.last, d.ignoresUntil, d.unimprovedAt = decided, node.now+d.elector.electionTimeout, node.now
+	d.last, d.dismissedAt, d.unimprovedAt = decided, node.now, node.now
 	if status := node.raw.BasicStatus(); status.GetTerm() == decided.term && status.Lead != node.id {
 		d.elector.forgetLeader(status.Lead)
 		if d.delay == 0 { // This member is not among the fast ones.

@@ -430,3 +430,30 @@ func TestLeaderOutlastsAShortSilenceOfASlowDisksMajority(t *testing.T) {
 		require.Eventually(t, func() bool { return !leader.IsLeader() }, 5*time.Second, pollInterval)
 	})
 }
+
+// The first leader's links stay slow, so only the other follower sees that the second leader does better at first.
+func TestOneFollowersViewDoesNotExcuseTheNextLeader(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := startLinkedCluster(t, 3)
+		for range 3 {
+			leader, others := cluster.findLeader()
+			cluster.setRoundTrip(300*time.Millisecond, leader)
+			runFault(others[0], maxWriteLatency, func(time.Duration) {})
+			require.False(t, leader.IsLeader())
+		}
+	})
+}
+
+func TestToleratedLeaderIsReplacedLater(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := startLinkedCluster(t, 3)
+		slowDownLeader := func(time.Duration) {
+			if index := slices.IndexFunc(cluster.nodes, (*testNode).IsLeader); index >= 0 {
+				cluster.setRoundTrip(200*time.Millisecond, cluster.nodes[index])
+			}
+		}
+		runFault(cluster.nodes[0], 4*time.Second, slowDownLeader)
+		leader, _ := cluster.findLeader()
+		require.Eventually(t, func() bool { return !leader.IsLeader() }, 30*time.Second, faultInterval)
+	})
+}
