@@ -166,7 +166,18 @@ six cores, which was starved for 5.2 s, replaced no leader.
 [performance.md](../docs/performance.md#a-slow-leader) has the comparison with etcd at peak load. It has no slow applier, because neither release
 program can be given one. A round trip of 1.2 s costs etcd over 99% of its throughput for as long as it lasts, and the arbiter one stall of 0.53 s.
 
-CHAOS
+`chaos --faults` with only the nine slow faults passed seeds 1 and 3 on four cores, 70 s each. The slowest resumption took 0.51 s. These are the
+seconds from the start of a fault to the next election, for sudden, gradual and intermittent faults together. A gradual one rises for 3 s.
+
+| fault | replicas | rollup nodes |
+|---|---|---|
+| latency | 0.8-1.2 | 0.6-0.9 |
+| loss | 0.5-1.3 | 0.6-2.1 |
+| bandwidth | 0.5-1.9 | |
+| disk, applier | 0.4-1.0 | |
+| CPU | 0.6-3.5 | 0.6-12.4 |
+
+The CPU fault delays a write by at most 190 ms, which is barely over the tolerance once the followers' own latency counts four times.
 
 ## The intermittently slow disk
 
