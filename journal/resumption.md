@@ -58,6 +58,6 @@ a refused connection, and gained nothing beside a silent host.
 | before, on five cores ([ci-schedule.md](ci-schedule.md)) | 449 ms | 505 ms |
 | now, on six cores of a shared machine | 674 ms | 697 ms |
 
-The whole seed 1 had margins of 537, 540 and 877 ms, against 406, 699 and 768 ms before. The delays that its power loss meets differ between runs,
+The whole seed 1 had margins of 537, 540 and 877 ms, and 490 ms on four cores, against 406, 699 and 768 ms before. The delays that its power loss meets differ between runs,
 so those few show only the lower end. Running the pre-vote during the wait would gain 80 ms more, but would send Raft messages from a disk that
 may have been rolled back.
