@@ -38,20 +38,20 @@ copies. Each host also wrote 10-11 GB, to cache epochs of which it proved nine s
 **What stands between 83-88 s and 71 s.** From the task records of the second run:
 
 - A host's slots waited 183 s for data and 295 s for a core, of 1,700 s. Its rollup node, its replica and the tunnel need more than the one
-  core that is left to them. All 16 workers together waited 170 s for data and 170 s for a core. Together that is 6.2 s of the fleet.
+  core that is left to them. All 16 workers together waited 170 s for data and 200 s for a core. Together that is 6.3 s of the fleet.
 - Joins and lost tasks add 160 s, or 1.2 s.
 - Every slot was occupied from 3 s to 70 s. Then slots ran empty while the last epochs' long leaves finished elsewhere, and each last proof
   still needed its joins and its wrap. That is the other 4-5 s. A leaf that is sized for the end can go only where its segment is, and a
   fetch takes 2 s.
 
-The first root has the same causes in small. Nearly half of the first tasks waited for their data in the first second, when each machine
+The first root has the same causes in small. Over half of the first tasks waited for their data in the first second, when each machine
 builds seven ledgers at once. The last leaves were those on hosts, which took 10.8 s for 8.8 s of CPU time.
 
 The second epoch resolves after 37 s, and not after 19 s, because only the oldest epoch has a horizon of its own. That delays no epoch
 beyond the last one, and saves the joins.
 
 The slow acknowledgements are undiagnosed. In the runs in which I read it, the slowest new connection took 207-263 ms, which suggests one
-retransmission in the tunnel, and no election took place.
+retransmission in the tunnel.
 
 ### One epoch, with workers that start empty at the attack
 

@@ -29,6 +29,10 @@ func startStore(t *testing.T) (url string, stop func()) {
 	host, _, err := net.SplitHostPort(rolluptest.FindFreeAddress(t))
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
+	_, weedErr := exec.LookPath("weed")
+	if _, err := exec.LookPath("micromamba"); err != nil && weedErr != nil {
+		t.Skip("weed is not on PATH, and scripts/test needs micromamba to install it")
+	}
 	server := exec.CommandContext(ctx, programtest.FindProgram(t, "weed"), "server", "-s3",
 		"-ip", host, "-ip.bind", host,
 		"-dir", t.TempDir(), "-master.volumeSizeLimitMB", "64", "-volume.minFreeSpace", "0", "-master.telemetry=false",
