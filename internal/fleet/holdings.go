@@ -18,7 +18,7 @@ type SegmentRange struct {
 type Holdings struct {
 	// IsPartial limits the segments to Ranges.
 	IsPartial bool
-	// Ranges has the most urgent epochs first, because a report omits those after MaxHeldRangeCount.
+	// Ranges are disjoint and ascending. A report omits those after MaxHeldRangeCount.
 	Ranges []SegmentRange
 	// IsFetching means that the worker's link is busy with data that pending jobs may need. It then gets no
 	// Order.Fetch.

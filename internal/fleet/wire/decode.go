@@ -148,7 +148,13 @@ func (d *decoder) decodeHoldings(message *fleetpb.Holdings) fleet.Holdings {
 	ranges := message.GetRanges()
 	d.require(len(ranges) <= fleet.MaxHeldRangeCount,
 		"the report has %d ranges of segments, limit %d", len(ranges), fleet.MaxHeldRangeCount)
-	for _, held := range ranges[:min(len(ranges), fleet.MaxHeldRangeCount)] {
+	for index, held := range ranges[:min(len(ranges), fleet.MaxHeldRangeCount)] {
+		// A plan examines a worker once for each of its ranges that has a job's segment.
+		last := ranges[max(0, index-1)]
+		isAscending := index == 0 || held.GetEpoch() > last.GetEpoch() ||
+			(held.GetEpoch() == last.GetEpoch() && held.GetStart() >= last.GetEnd())
+		d.require(isAscending && held.GetStart() < held.GetEnd() && held.GetEnd() <= uint64(d.genesis.SegmentCount()),
+			"the ranges of segments are not disjoint, ascending and within their epochs")
 		holdings.Ranges = append(holdings.Ranges, fleet.SegmentRange{
 			Epoch: protocol.Uint64(held.GetEpoch()), Start: protocol.Uint64(held.GetStart()),
 			End: protocol.Uint64(held.GetEnd()),

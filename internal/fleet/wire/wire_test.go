@@ -34,6 +34,9 @@ var (
 			Progress: fleet.Progress{Work: 1, CPUTime: time.Second, ExecutedEnd: 3},
 		}},
 		Results: []fleet.Result{{TaskID: joinID, IsOwn: true, Part: newPart(2, 9)}},
+		Holdings: fleet.Holdings{IsPartial: true, Ranges: []fleet.SegmentRange{
+			{Epoch: 3, Start: 0, End: 1}, {Epoch: 3, Start: 1, End: 2}, {Epoch: 4, Start: 0, End: 2},
+		}},
 	}
 )
 
@@ -94,6 +97,9 @@ func TestMalformedReportIsRefused(t *testing.T) {
 		"empty range":            func(r *fleetpb.Report) { r.Tasks[0].Id.Start = r.Tasks[0].Id.End },
 		"no part":                func(r *fleetpb.Report) { r.Results[0].Part = nil },
 		"part with other blocks": func(r *fleetpb.Report) { r.Results[0].Part.End++ },
+		"overlapping holdings":   func(r *fleetpb.Report) { r.Holdings.Ranges[1].Start = 0 },
+		"descending holdings":    func(r *fleetpb.Report) { r.Holdings.Ranges[2].Epoch = 2 },
+		"holdings beyond S":      func(r *fleetpb.Report) { r.Holdings.Ranges[2].End = 3 },
 	} {
 		message := EncodeReport(report)
 		change(message)
