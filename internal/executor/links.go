@@ -23,9 +23,6 @@ const (
 	// These limit the workers without a key, which share one certificate.
 	maxWorkerCount     = 4096
 	maxWorkerSlotCount = 32 << 10
-	// All of them together may send maxReportRate reports a second. Each reportUnitSize bytes count as a further one.
-	maxReportRate  = 40_000
-	reportUnitSize = 2 << 10
 )
 
 var (

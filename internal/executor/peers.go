@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"arbiter/internal/fleet/fleetpb"
 	"arbiter/internal/fleet/wire"
@@ -35,7 +34,7 @@ func (f fleetService) Work(stream fleetpb.Fleet_WorkServer) error {
 	if err != nil {
 		return err
 	}
-	go func() { cancel(f.receiveReports(ctx, stream, l)) }()
+	go func() { cancel(f.receiveReports(stream, l)) }()
 	for {
 		order, err := l.Receive()
 		if err != nil {
@@ -63,7 +62,7 @@ func (f fleetService) admitCaller(ctx context.Context) (*link, error) {
 	return f.queue.addWorker(ctx, certificate.SerialNumber.String())
 }
 
-func (f fleetService) receiveReports(ctx context.Context, stream fleetpb.Fleet_WorkServer, l *link) error {
+func (f fleetService) receiveReports(stream fleetpb.Fleet_WorkServer, l *link) error {
 	for {
 		message, err := stream.Recv()
 		if err != nil {
@@ -75,11 +74,6 @@ func (f fleetService) receiveReports(ctx context.Context, stream fleetpb.Fleet_W
 		}
 		if err := l.Send(report); err != nil {
 			return err
-		}
-		if !l.worker.IsExecutor() {
-			if err := f.queue.reportLimiter.WaitN(ctx, 1+proto.Size(message)/reportUnitSize); err != nil {
-				return err
-			}
 		}
 	}
 }

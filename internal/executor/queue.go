@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -33,8 +32,6 @@ type queue struct {
 	// reporters holds each link that has a pending report. Only run takes the mutex for them: a thousand goroutines
 	// that waited for it would pass it on one by one, which takes seconds on a busy machine.
 	reporters chan *link
-	// reportLimiter keeps the workers from taking the CPU and the mutex from the executors' own slots.
-	reportLimiter *rate.Limiter
 
 	// mutex guards the following fields, and the entries.
 	mutex   sync.Mutex
@@ -56,9 +53,8 @@ func newQueue(layout fleet.Layout, model cost.Model, traces traceSource, runtime
 	q := &queue{
 		layout: layout, traces: traces, logger: runtime.Logger, changed: make(chan struct{}, 1),
 		planner: plan.New(layout, model), links: map[*plan.Worker]*link{},
-		reporters:     make(chan *link, maxWorkerCount),
-		reportLimiter: rate.NewLimiter(maxReportRate, maxWorkerCount),
-		entries:       map[entryKey]*entry{}, entriesByJob: map[*plan.Job]*entry{},
+		reporters: make(chan *link, maxWorkerCount),
+		entries:   map[entryKey]*entry{}, entriesByJob: map[*plan.Job]*entry{},
 		guestCalls: map[protocol.Address][]*call{}, guestReads: semaphore.NewWeighted(maxGuestReadCount),
 		jobCount: promauto.With(runtime.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "arbiter_executor_jobs_total", Help: "Ended jobs, by gRPC status code."},

@@ -28,12 +28,13 @@ func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity, runti
 	server.SetCertificateCheck(func(certificate *x509.Certificate) error {
 		return pki.CheckNotRevoked(certificate, h.rules.revocations.GetSerials())
 	})
-	fleetpb.RegisterFleetServer(server.ForRole(pki.RoleWorker), fleetService{handler: h})
-	h.data.registerCoordinator(server.ForRole(pki.RoleWorker))
+	registrar := limitedRegistrar{server.ForRole(pki.RoleWorker), newMessageLimiter}
+	fleetpb.RegisterFleetServer(registrar, fleetService{handler: h})
+	h.data.registerCoordinator(registrar)
 	addWorkerGauges(runtime, h.queue)
 	inbox := new(tasklog.Inbox)
 	runtime.HandlePrivate("GET "+tasklog.InboxPath, inbox.NewHandler())
-	workerpb.RegisterRecordsServer(server.ForRole(pki.RoleWorker), newRecordsService(inbox))
+	workerpb.RegisterRecordsServer(registrar, newRecordsService(inbox))
 	limited := netutil.LimitListener(listener, 2*maxWorkerCount)
 	return server.Serve(ctx, limited, identity.NewServerConfig(pki.RoleWorker))
 }
