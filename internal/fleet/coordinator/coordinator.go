@@ -98,13 +98,19 @@ func (c *Coordinator) GetStatus() placement.Status {
 	return c.placer.GetStatus()
 }
 
-// OpenLink returns a link that lasts until ctx ends. host is the member's IP address, or empty for the executor
+// OpenLink returns a link that lasts until ctx ends. host is a worker's IP address, or empty for the executor
 // itself, whose address depends on the peer.
 func (c *Coordinator) OpenLink(ctx context.Context, host string) Link {
+	return c.openSession(ctx, host, host == "")
+}
+
+func (c *Coordinator) openSession(ctx context.Context, host string, isExecutor bool) *session {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastID++
-	s := &session{coordinator: c, ctx: ctx, id: c.lastID, host: host, changed: make(chan struct{}, 1)}
+	s := &session{
+		coordinator: c, ctx: ctx, id: c.lastID, host: host, isExecutor: isExecutor, changed: make(chan struct{}, 1),
+	}
 	c.sessions[s.id] = s
 	context.AfterFunc(ctx, func() {
 		c.mutex.Lock()
@@ -121,6 +127,7 @@ type session struct {
 	ctx         context.Context
 	id          placement.MemberID
 	host        string
+	isExecutor  bool
 	changed     chan struct{}
 	isFollowing bool
 	directive   placement.Directive
@@ -134,7 +141,7 @@ func (s *session) Send(announcement placement.Announcement) error {
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}
-	s.isFollowing = announcement.IsFollowing
+	s.isFollowing, announcement.IsExecutor = announcement.IsFollowing, s.isExecutor
 	c.placer.Announce(s.id, s.host, announcement, time.Now())
 	if s.isFollowing {
 		notify(c.changed)

@@ -16,6 +16,8 @@ import (
 
 	"arbiter/internal/fleet/placement"
 	"arbiter/internal/fleet/placement/placementpb"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/transport"
 	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
@@ -54,7 +56,7 @@ func (p placementService) Join(stream placementpb.Placement_JoinServer) error {
 	caller, _ := peer.FromContext(ctx)
 	host, _, _ := net.SplitHostPort(caller.Addr.String())
 	ownHost, _, _ := net.SplitHostPort(caller.LocalAddr.String())
-	link := c.OpenLink(ctx, host)
+	link := c.openSession(ctx, host, pki.GetRole(transport.GetCaller(ctx)) == pki.RoleExecutor)
 	go func() { cancel(receiveAnnouncements(stream, c.layout, link)) }()
 	for {
 		directive, err := link.Receive()

@@ -78,7 +78,7 @@ func (m *member) hasSpace(epoch protocol.Uint64, now time.Time) bool {
 func (m *member) selectSource(receiver *member, now time.Time) Source {
 	switch {
 	case m == receiver || receiver.HasLocalNode || len(m.accusers) >= maxAccuserCount ||
-		now.Before(receiver.failedSources[m]):
+		now.Before(receiver.failedSources[m]) || (receiver.IsExecutor && !m.IsExecutor):
 		return SourceRollup
 	case m.HasStore && receiver.HasStore:
 		return SourceStore

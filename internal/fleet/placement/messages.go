@@ -31,6 +31,9 @@ type Announcement struct {
 	HasLocalNode bool
 	// IsBusy means that tasks have recently occupied most of the slots, which a transfer would slow down.
 	IsBusy bool
+	// IsExecutor is not sent, because the recipient knows it from the certificate. An executor reads from no worker,
+	// which would choose the port that it dials and the speed at which its cache fills.
+	IsExecutor bool
 	// IsFollowing means that the member obeys the recipient.
 	IsFollowing bool
 	Inventory   Inventory

@@ -64,6 +64,19 @@ func TestJoinMovesDataOnlyToTheNewMember(t *testing.T) {
 	require.InDelta(t, added.receivedSize, s.peerSize-peerSize, 1e3)
 }
 
+func TestExecutorReadsFromExecutorsButFromNoWorker(t *testing.T) {
+	for isExecutor, expected := range map[bool]Source{false: SourceRollup, true: SourcePeer} {
+		p, now := New(fullLayout, 1), time.Unix(1, 0)
+		p.SetWindow(Window{FirstEpoch: 1, BlockCount: 3600})
+		inventory := Inventory{1: {Blocks: []Range{{0, 3600}}, Ledgers: []int{0}}}
+		p.Announce(1, "192.0.2.1", Announcement{SlotCount: 1, Port: 1, IsExecutor: isExecutor, Inventory: inventory}, now)
+		p.Announce(2, "", Announcement{SlotCount: 1, EpochCount: 1, IsExecutor: true, IsFollowing: true}, now)
+		p.Step(now.Add(maxPlanDelay))
+		require.NotZero(t, p.GetDirective(2).Transfer.ID)
+		require.Equal(t, expected, p.GetDirective(2).Transfer.Source)
+	}
+}
+
 func TestMembersThatJoinOneByOneCostTheNodesNothing(t *testing.T) {
 	s := newSimulation(t, 2, 0)
 	for range 16 {
