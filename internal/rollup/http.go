@@ -30,7 +30,9 @@ func newNamespaces(store *store, access *chainAccess, epochInterval time.Duratio
 	}
 }
 
-func newGateway(settings *Config, access *chainAccess, limit *bandwidthLimit) (*gateway.Server, error) {
+func newGateway(
+	settings *Config, access *chainAccess, limit *bandwidthLimit, getRevokedSerials func() []protocol.Hash,
+) (*gateway.Server, error) {
 	handler := rpc.NewServer()
 	for namespace, receiver := range newNamespaces(access.store, access, time.Duration(settings.EpochInterval)) {
 		if err := handler.RegisterName(namespace, receiver); err != nil {
@@ -46,7 +48,7 @@ func newGateway(settings *Config, access *chainAccess, limit *bandwidthLimit) (*
 		return nil, fmt.Errorf("rpc_tls: %w", err)
 	}
 	server := gateway.New(gateway.Options{
-		Certificate:   certificate,
+		Certificate: certificate, GetRevokedSerials: getRevokedSerials,
 		PriorityToken: settings.PriorityToken, MaxBatchSize: protocol.MaxSegmentCount,
 		Header: http.Header{opstack.NodeIDHeader: {nodeID}},
 	})

@@ -133,7 +133,7 @@ func (n *node) openChain(ctx context.Context) (*writer, error) {
 func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) error {
 	access := &chainAccess{store: n.store, withLog: n.disagreements.withLog, checkCanSettle: n.checkCanSettle}
 	limit := newBandwidthLimit(n.settings.DownloadMbps)
-	server, err := newGateway(n.settings, access, limit)
+	server, err := newGateway(n.settings, access, limit, n.revocations.GetSerials)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func BenchmarkBurstOfSmallWitnesses(b *testing.B) {
 	node.Config.EpochLimit, node.Config.Chain.BlocksPerSnapshot, node.Config.PriorityToken = epochCount, 900, "secret"
 	node.Start(b)
 	node.WaitForEpoch(b, epochCount)
-	url := gateway.FormatPriorityURL(node.URL, gateway.DeriveWorkerToken("secret"))
+	url := gateway.FormatPriorityURL(node.URL, gateway.DeriveWorkerToken("secret", protocol.Hash{1}))
 	var sources []*Source
 	for range workerCount {
 		sources = append(sources, NewSource(Options{

@@ -60,9 +60,9 @@ func (d *Deployment) assignWorkerAddresses() {
 	}
 }
 
-// buildWorkerConfig uses only what network.toml tells every client, and the workers' token. The URLs of the own
-// services contain the rollup nodes' priority token, or the credentials of an existing chain's nodes.
-func (d *Deployment) buildWorkerConfig() *executor.WorkerConfig {
+// buildWorkerConfig uses only what network.toml tells every client, and the token for the certificate with serial. The
+// URLs of the own services contain the rollup nodes' priority token, or the credentials of an existing chain's nodes.
+func (d *Deployment) buildWorkerConfig(serial protocol.Hash) *executor.WorkerConfig {
 	c := executor.DefaultWorkerConfig()
 	c.Genesis = genesisName
 	c.TLS = relativeTLS
@@ -70,7 +70,7 @@ func (d *Deployment) buildWorkerConfig() *executor.WorkerConfig {
 	c.RollupURLs = d.GetNetwork().GetRollupURLs()
 	if d.Chain == nil && d.derivePriorityToken() != "" {
 		for index, url := range c.RollupURLs {
-			c.RollupURLs[index] = gateway.FormatPriorityURL(url, gateway.DeriveWorkerToken(d.derivePriorityToken()))
+			c.RollupURLs[index] = d.formatWorkerURL(url, serial)
 		}
 	}
 	c.ArbiterURLs = d.GetVoterURLs()
@@ -78,17 +78,45 @@ func (d *Deployment) buildWorkerConfig() *executor.WorkerConfig {
 	return &c
 }
 
+func (d *Deployment) formatWorkerURL(baseURL string, serial protocol.Hash) string {
+	return gateway.FormatPriorityURL(baseURL, gateway.DeriveWorkerToken(d.derivePriorityToken(), serial))
+}
+
+// readWorkerTokenSerial returns the serial of the token in the workers' file, which a renewal of their certificate does
+// not change. It is zero without such a token.
+func (d *Deployment) readWorkerTokenSerial() protocol.Hash {
+	var settings executor.WorkerConfig
+	_ = config.Decode(d.GetWorker().GetConfigPath(), &settings) // mergeFile reports a file that it cannot update.
+	for _, url := range settings.RollupURLs {
+		if _, serial, hasToken := gateway.SplitWorkerURL(url); hasToken {
+			return serial
+		}
+	}
+	return protocol.Hash{}
+}
+
+func (d *Deployment) issueWorkerCertificate() (*x509.Certificate, error) {
+	authority, err := pki.LoadAuthority(d.getAuthorityDirectory())
+	if err != nil {
+		return nil, err
+	}
+	worker := d.GetWorker()
+	files, err := authority.Issue(worker.Directory, worker.Name, pki.RoleWorker)
+	if err != nil {
+		return nil, err
+	}
+	return pki.LoadCertificate(string(files.Cert))
+}
+
 // writeWorkerDirectory gives the workers the proof system of the executors.
 func (d *Deployment) writeWorkerDirectory(proving executor.Proving) error {
-	authority, err := pki.LoadAuthority(d.getAuthorityDirectory())
+	worker := d.GetWorker()
+	certificate, err := d.issueWorkerCertificate()
 	if err != nil {
 		return err
 	}
-	worker, settings := d.GetWorker(), d.buildWorkerConfig()
+	settings := d.buildWorkerConfig(pki.GetSerial(certificate))
 	settings.Proving = proving
-	if _, err := authority.Issue(worker.Directory, worker.Name, pki.RoleWorker); err != nil {
-		return err
-	}
 	return errors.Join(worker.saveConfig(settings),
 		config.SaveGenesis(filepath.Join(worker.Directory, genesisName), d.Domain.Genesis))
 }
@@ -109,8 +137,9 @@ func (d *Deployment) updateWorkerDirectory(previous *Deployment, change *Change)
 	}
 	merged := executor.DefaultWorkerConfig()
 	save := func() error { return worker.saveConfig(&merged) }
-	before := previous.selectListed(nil).buildWorkerConfig()
-	return d.mergeFile(worker.GetConfigPath(), before, d.buildWorkerConfig(), &merged, save, change)
+	serial := d.readWorkerTokenSerial()
+	before := previous.selectListed(nil).buildWorkerConfig(serial)
+	return d.mergeFile(worker.GetConfigPath(), before, d.buildWorkerConfig(serial), &merged, save, change)
 }
 
 // listDirectoryOwners returns the current instances, and the workers if they have a directory.
@@ -130,7 +159,7 @@ func (d *Deployment) ListVoterAddresses() (addresses []string) {
 }
 
 // ReplaceWorkerCredential calls revoke for every certificate that the worker directory has ever had, and then writes a
-// new one. The revocation comes first, so that it does not depend on the authority's key.
+// new one, with its token. The revocation comes first, so that it does not depend on the authority's key.
 func (d *Deployment) ReplaceWorkerCredential(revoke func(serial protocol.Hash) error) (*x509.Certificate, error) {
 	if !d.HasWorkerDirectory() {
 		return nil, ErrNoWorkerDirectory
@@ -147,13 +176,18 @@ func (d *Deployment) ReplaceWorkerCredential(revoke func(serial protocol.Hash) e
 			}
 		}
 	}
-	authority, err := pki.LoadAuthority(d.getAuthorityDirectory())
+	certificate, err := d.issueWorkerCertificate()
 	if err != nil {
 		return nil, err
 	}
-	files, err := authority.Issue(worker.Directory, worker.Name, pki.RoleWorker)
-	if err != nil {
+	settings := executor.DefaultWorkerConfig()
+	if err := config.Decode(worker.GetConfigPath(), &settings); err != nil {
 		return nil, err
 	}
-	return pki.LoadCertificate(string(files.Cert))
+	for index, url := range settings.RollupURLs {
+		if baseURL, _, hasToken := gateway.SplitWorkerURL(url); hasToken {
+			settings.RollupURLs[index] = d.formatWorkerURL(baseURL, pki.GetSerial(certificate))
+		}
+	}
+	return certificate, worker.saveConfig(&settings)
 }

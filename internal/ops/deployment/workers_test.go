@@ -113,5 +113,13 @@ func TestFailedRevocationKeepsTheWorkerCredential(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []protocol.Hash{pki.GetSerial(original)}, revoked)
 	assert.NotEqual(t, original.PublicKey, replacement.PublicKey)
-	loadWorker(t, d)
+	assert.Equal(t, d.buildWorkerConfig(pki.GetSerial(replacement)).RollupURLs, loadWorker(t, d).RollupURLs)
+	assert.NotEqual(t, d.buildWorkerConfig(pki.GetSerial(original)).RollupURLs, loadWorker(t, d).RollupURLs)
+
+	d, change, err := Edit(d.Directory, "init", func(d *Deployment) (*Change, error) {
+		return d.ReplaceHost("a.example", "f.example")
+	})
+	require.NoError(t, err)
+	assert.Empty(t, change.Conflicts)
+	assert.Equal(t, d.buildWorkerConfig(pki.GetSerial(replacement)).RollupURLs, loadWorker(t, d).RollupURLs)
 }

@@ -11,10 +11,7 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/tls"
-	"encoding/hex"
 	"maps"
 	"net"
 	"net/http"
@@ -31,6 +28,7 @@ import (
 	"arbiter/internal/platform/headerlimit"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/wire/priority"
+	"arbiter/protocol"
 )
 
 const (
@@ -47,6 +45,8 @@ const (
 type Options struct {
 	// PriorityToken is the secret in the URLs that FormatPriorityURL returns. By default no request has priority.
 	PriorityToken string
+	// GetRevokedSerials lists the certificates whose DeriveWorkerToken counts as public. By default there are none.
+	GetRevokedSerials func() []protocol.Hash
 	// Certificate lets clients use TLS on the same port.
 	Certificate *tls.Certificate
 	// Header is added to every response.
@@ -97,24 +97,13 @@ func New(options Options) *Server {
 		priority:       newLane(processorCount, priorityDownloadCount),
 		workers:        workers,
 		verifier:       priority.NewVerifier(options.PriorityToken),
-		workerVerifier: priority.NewVerifier(DeriveWorkerToken(options.PriorityToken)),
+		workerVerifier: newWorkerVerifier(options),
 	}
 }
 
 // FormatPriorityURL returns the URL under which the server at baseURL serves every route with priority.
 func FormatPriorityURL(baseURL, token string) string {
 	return strings.TrimSuffix(baseURL, "/") + priority.PathPrefix + token
-}
-
-// DeriveWorkerToken returns the token of untrusted machines. Anonymous clients cannot take its capacity, and its
-// holders cannot take that of priorityToken. It is "" if that is.
-func DeriveWorkerToken(priorityToken string) string {
-	if priorityToken == "" {
-		return ""
-	}
-	digest := hmac.New(sha256.New, []byte(priorityToken))
-	digest.Write([]byte("arbiter workers"))
-	return hex.EncodeToString(digest.Sum(nil)[:16])
 }
 
 // Handle registers a route whose response is at most a few MiB. handler runs in a CPU slot and writes to a buffer.

@@ -199,7 +199,7 @@ func TestPriorityRequestIsServedWhilePublicCapacityIsExhausted(t *testing.T) {
 
 func TestWorkersShareNoSlotsWithThePublicOrWithPriorityRequests(t *testing.T) {
 	f := startServer(t, Options{PriorityToken: "secret", Slots: 1})
-	workerPath := FormatPriorityURL("", DeriveWorkerToken("secret"))
+	workerPath := FormatPriorityURL("", DeriveWorkerToken("secret", [32]byte{1}))
 	f.sendWithoutReading(t, formatCall("block", ""))
 	f.waitForCalls(t, 1)
 	_, actual := f.postBody(t, workerPath, formatCall("repeat", "2"))

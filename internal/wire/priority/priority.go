@@ -22,6 +22,8 @@ const (
 	PathPrefix = "/priority/"
 	// TimeHeader is in each response of a server that accepts tickets. It has the request's arrival, in Unix seconds.
 	TimeHeader = "Arbiter-Ticket-Time"
+	// labelPrefix and labelSuffix enclose the public label of a token, which its tickets repeat.
+	labelPrefix, labelSuffix = "label-", "."
 )
 
 const (
@@ -53,17 +55,35 @@ func SplitPath(path string) (credential, remainder string) {
 	return credential, "/" + remainder
 }
 
+// FormatLabeledToken returns a token whose tickets tell the server its label, which has no dot.
+func FormatLabeledToken(label, secret string) string {
+	return labelPrefix + label + labelSuffix + secret
+}
+
+// SplitLabel returns the label of a token or a ticket, or "", and the remainder.
+func SplitLabel(credential string) (label, remainder string) {
+	suffix, hasPrefix := strings.CutPrefix(credential, labelPrefix)
+	if label, remainder, hasSuffix := strings.Cut(suffix, labelSuffix); hasPrefix && hasSuffix {
+		return label, remainder
+	}
+	return "", credential
+}
+
 // NewTicket returns the credential of one request. serverTime is the current time on the server's clock.
 func NewTicket(token string, serverTime time.Time) string {
 	var header ticketHeader
 	binary.BigEndian.PutUint64(header[:], uint64(serverTime.Unix()))
 	_, _ = rand.Read(header[timeSize:]) // It never fails.
-	return hex.EncodeToString(append(header[:], header.computeMAC(token)...))
+	ticket := hex.EncodeToString(append(header[:], header.computeMAC(token)...))
+	if label, _ := SplitLabel(token); label != "" {
+		return FormatLabeledToken(label, ticket)
+	}
+	return ticket
 }
 
 // Verifier checks the credentials that one server receives. It is safe for concurrent use.
 type Verifier struct {
-	token string
+	getToken func(label string) string
 	// A ticket from before the second of createdAt is refused: an earlier process may have accepted it.
 	createdAt time.Time
 
@@ -73,17 +93,25 @@ type Verifier struct {
 
 // NewVerifier returns a verifier that accepts nothing if token is empty.
 func NewVerifier(token string) *Verifier {
+	return NewLabelVerifier(func(string) string { return token })
+}
+
+// NewLabelVerifier returns a verifier of many tokens. getToken returns "" for a label that it refuses.
+func NewLabelVerifier(getToken func(label string) string) *Verifier {
 	return &Verifier{
-		token: token, createdAt: time.Now(), usedTickets: lru.NewBasicLRU[ticketHeader, struct{}](usedTicketCapacity),
+		getToken: getToken, createdAt: time.Now(),
+		usedTickets: lru.NewBasicLRU[ticketHeader, struct{}](usedTicketCapacity),
 	}
 }
 
 // AcceptCredential reports whether credential is an unused ticket, or the token itself, which other clients send.
 func (v *Verifier) AcceptCredential(credential string) bool {
-	return v.token != "" && (hmac.Equal([]byte(credential), []byte(v.token)) || v.acceptTicket(credential))
+	label, ticket := SplitLabel(credential)
+	token := v.getToken(label)
+	return token != "" && (hmac.Equal([]byte(credential), []byte(token)) || v.acceptTicket(token, ticket))
 }
 
-func (v *Verifier) acceptTicket(encoded string) bool {
+func (v *Verifier) acceptTicket(token, encoded string) bool {
 	ticket, err := hex.DecodeString(encoded)
 	if err != nil || len(ticket) != headerSize+macSize {
 		return false
@@ -93,7 +121,7 @@ func (v *Verifier) acceptTicket(encoded string) bool {
 	// The monotonic age keeps this bound correct after a step of the wall clock.
 	startTime := time.Now().Add(-time.Since(v.createdAt))
 	if unixTime < startTime.Unix() || time.Since(time.Unix(unixTime, 0)).Abs() > maxClockOffset ||
-		!hmac.Equal(ticket[headerSize:], header.computeMAC(v.token)) {
+		!hmac.Equal(ticket[headerSize:], header.computeMAC(token)) {
 		return false
 	}
 	v.mutex.Lock()
