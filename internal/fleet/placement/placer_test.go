@@ -69,7 +69,8 @@ func TestExecutorReadsFromExecutorsButFromNoWorker(t *testing.T) {
 		p, now := New(fullLayout, 1), time.Unix(1, 0)
 		p.SetWindow(Window{FirstEpoch: 1, BlockCount: 3600})
 		inventory := Inventory{1: {Blocks: []Range{{0, 3600}}, Ledgers: []int{0}}}
-		p.Announce(1, "192.0.2.1", Announcement{SlotCount: 1, Port: 1, IsExecutor: isExecutor, Inventory: inventory}, now)
+		holder := Announcement{SlotCount: 1, Port: 1, IsExecutor: isExecutor, Inventory: inventory}
+		p.Announce(1, "192.0.2.1", holder, now)
 		p.Announce(2, "", Announcement{SlotCount: 1, EpochCount: 1, IsExecutor: true, IsFollowing: true}, now)
 		p.Step(now.Add(maxPlanDelay))
 		require.NotZero(t, p.GetDirective(2).Transfer.ID)

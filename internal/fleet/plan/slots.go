@@ -215,14 +215,11 @@ func (r *round) findVictim(task request) *run {
 	if isFallback || r.lastRank.CompareGroups(j.Rank) > 0 {
 		for _, victim := range r.listVictims(isFallback || (hasNoSlot && r.lastRank.Class > j.Rank.Class)) {
 			rank := victim.getRank()
-			if victim.isRemoved {
+			order := rank.CompareGroups(j.Rank)
+			if victim.isRemoved || (order == 0 && isFallback && !yieldsToFallback(victim)) {
 				continue
 			}
-			if order := rank.CompareGroups(j.Rank); order == 0 && isFallback {
-				if !yieldsToFallback(victim) {
-					continue
-				}
-			} else if order <= 0 {
+			if order < 0 || (order == 0 && !isFallback) {
 				break
 			}
 			if (isFallback || (hasNoSlot && rank.Class > j.Rank.Class) || r.canAffordLoss(victim)) &&
@@ -231,8 +228,16 @@ func (r *round) findVictim(task request) *run {
 			}
 		}
 	}
-	// A stolen executor can declare any rank, so the local slots serve this executor's own required jobs first.
-	if hasNoSlot && j.Rank.Class == fleet.ClassRequired && r.canServe(r.local, task) && r.hasData(r.local, task) {
+	if hasNoSlot && j.Rank.Class == fleet.ClassRequired {
+		return r.findForeignVictim(task)
+	}
+	return nil
+}
+
+// findForeignVictim lets the local slots serve this executor's own required jobs first, because a stolen executor can
+// declare any rank.
+func (r *round) findForeignVictim(task request) *run {
+	if r.canServe(r.local, task) && r.hasData(r.local, task) {
 		for _, victim := range r.local.runs {
 			if !victim.IsOwn &&
 				!slices.ContainsFunc(victim.proof.jobs, func(other *Job) bool { return r.isActive(other, victim) }) {
