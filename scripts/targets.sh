@@ -253,4 +253,20 @@ check_proving maxSealToBridgeMs 22000
 run_row long-validity-lost-host "${hosts[@]}" --executor-slots 0 --epoch-interval 130s --lose-host
 check_field maxSealToBridgeMs '<=' 60000
 
+check_exit() {
+	check_field withdrawalsPaid == "$1"
+	check_field holdToLastPaymentMs '<=' "$2"
+	check_field maxRootDelayDuringPaymentMs '<=' 250
+	check_field finalDiskBytes '<=' "400 * $1"
+	check_field replicaPeakRssBytes '<=' 512e6
+	check_field bridgePeakRssBytes '<=' 512e6
+}
+
+# A replica drops the batches from its log within the cooldown.
+mass_exit=(run --hosts 3 --identities 3 --cooldown 15s)
+run_row long-exit "${mass_exit[@]}" --withdrawals 400000
+check_exit 400000 20000
+run_row long-exit-lost-host "${mass_exit[@]}" --withdrawals 1000000 --lose-host
+check_exit 1000000 60000
+
 exit $exit_status
