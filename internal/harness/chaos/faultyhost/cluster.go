@@ -1,6 +1,7 @@
 package faultyhost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,7 +121,8 @@ func (c *cluster) insertProxies() error {
 		c.proxies[process.Host] = proxy
 		replacements = append(replacements, process.GetRPCURL(), proxy.URL, "https://"+process.RPCAddress, proxy.URL)
 	}
-	readers := c.GetProcesses(deployment.Node, deployment.Proposer, deployment.Prover, deployment.Monitor)
+	readers := c.GetProcesses(
+		deployment.Node, deployment.Proposer, deployment.Prover, deployment.Monitor, deployment.Bridge)
 	for _, process := range readers {
 		content, err := os.ReadFile(process.GetConfigPath())
 		if err != nil {
@@ -189,6 +191,14 @@ func (c *cluster) settleWithdrawal(ctx context.Context) error {
 	}
 	claim := bridge.WithdrawalClaim{Withdrawal: included.Withdrawal, Epoch: c.Domain.EpochOfBlock(included.BlockNumber)}
 	return waitUntil(ctx, "an honest withdrawal is paid", func(ctx context.Context) (err error) {
+		if c.report.ReleasedWithdrawals%2 == 0 { // Every second withdrawal gets no claim.
+			release, err := c.bridges[0].GetRelease(ctx, claim.Withdrawal.Hash())
+			if release == nil {
+				return cmp.Or(err, errors.New("the bridge has not paid it"))
+			}
+			c.report.ReleasedWithdrawals++
+			return nil
+		}
 		claim.Proof, err = c.rollup.BuildProof(ctx, claim.Withdrawal.Hash(), c.Domain.EpochEndBlock(claim.Epoch))
 		if err != nil {
 			return err
