@@ -113,7 +113,7 @@ holder.
 
 ## On 19 machines
 
-Three hosts and 16 workers with 7 slots each, 8 cores and 500 Mbit/s, with real CPU cost. Each row is one run.
+Three hosts and 16 workers with 7 slots each, 8 cores and 500 Mbit/s, with real CPU cost. Each row is the first run.
 
 | Case | 869c424 | Limit | Measured | The hosts send, for an epoch |
 |---|---|---|---|---|
@@ -129,6 +129,10 @@ worst honest acknowledgement took 320 ms, against a target of 250 ms:
 - Each host's executor moved its three whole epochs along, which read 8 GB and wrote 10-11 GB, to prove about 9 segments of each. Its
   leaves took up to 28 s for 19 s of CPU time. While it is busy and has less than a quarter of the slots, it now downloads only the
   witnesses of its tasks. Three hosts without workers prove a third of each epoch, and still cache all of it.
+
+Together those two changes took the CPU time from 10,323 s and 10,187 s to 9,953 s. The last root came after 86.2 s, against 88.0 s and
+83.3 s, and the first after 12.9 s, against 14.4 s and 12.9 s, so no gain in delay is shown. I did not measure them separately.
+[time-with-workers.md](time-with-workers.md) has the time tables.
 
 ## Failures and wrong guesses
 
