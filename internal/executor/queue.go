@@ -106,6 +106,9 @@ func (q *queue) performActions() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	actions := q.planner.Plan(time.Now())
+	if actions.IsIncomplete {
+		q.requestPlan()
+	}
 	for _, order := range actions.Orders {
 		q.links[order.Worker].sendOrder(order.Order)
 	}

@@ -8,6 +8,10 @@ import (
 	"arbiter/internal/fleet/cost"
 )
 
+// maxOrderCount ends a plan after the group that has reached it. Filling thousands of slots at once takes so long that
+// each task of an urgent proof would wait for it.
+const maxOrderCount = 512
+
 // assignSlots serves the fallback, and then the groups in order. It requires that the jobs are sorted.
 func (p *Planner) assignSlots() *round {
 	r := p.newRound()
@@ -38,7 +42,7 @@ func (p *Planner) assignSlots() *round {
 	return r
 }
 
-// serveGroups returns false once no later job can get a slot.
+// serveGroups returns false once no later job can get a slot in this plan.
 func (r *round) serveGroups(jobs []*Job, isClassWide bool) bool {
 	var horizon time.Duration
 	getHorizon := func() time.Duration {
@@ -53,6 +57,9 @@ func (r *round) serveGroups(jobs []*Job, isClassWide bool) bool {
 	}
 	for rest := jobs; len(rest) > 0; {
 		group := getFirstGroup(rest)
+		if r.actions.IsIncomplete = len(r.actions.Orders) >= maxOrderCount; r.actions.IsIncomplete {
+			return false
+		}
 		if !r.hasSlotFor(group[0].Rank) {
 			return false
 		}

@@ -59,6 +59,8 @@ type Actions struct {
 	Orders []Order
 	// FinishedJobs have left the queue.
 	FinishedJobs []*Job
+	// IsIncomplete asks for another call of Plan, even without a new input.
+	IsIncomplete bool
 }
 
 // Order is a message for a worker.
