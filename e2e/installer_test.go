@@ -164,6 +164,7 @@ func TestInstallerStopsRetiredInstancesBeforeTheirSuccessorsStart(t *testing.T) 
 func TestInstallerRefusesASecondDeployment(t *testing.T) {
 	h := newInstalledHost(t)
 	h.Deployment = createOnHosts(t, "b", "a", "c")
+	h.source = filepath.Join(h.Directory, "hosts/a")
 	output, err := h.runInstaller("")
 	require.Error(t, err)
 	assert.Contains(t, output, "another deployment")
