@@ -32,13 +32,18 @@ type SummaryReader interface {
 	GetSummary(ctx context.Context) (protocol.Summary, error)
 }
 
+func newSummaryReader[R SummaryReader](replicas []R) quorum.Reader[R, protocol.Summary] {
+	return quorum.Reader[R, protocol.Summary]{
+		Nodes: replicas, Timeout: majorityTimeout,
+		Query: func(ctx context.Context, replica R) (protocol.Summary, error) { return replica.GetSummary(ctx) },
+	}
+}
+
 // ReadMajorityControl returns a summary whose Bridge a majority of replicas reports. A pause has no certificate, so one
 // replica could omit it. Without a majority, only Bridge is set, and has every pause and denial that was reported.
 func ReadMajorityControl[R SummaryReader](ctx context.Context, replicas []R) (_ protocol.Summary, hasMajority bool) {
-	summary, results, err := quorum.Reader[R, protocol.Summary]{
-		Nodes: replicas, Timeout: majorityTimeout,
-		Query: func(ctx context.Context, replica R) (protocol.Summary, error) { return replica.GetSummary(ctx) },
-	}.ReadMajority(ctx, func(a, b protocol.Summary) bool { return a.Bridge == b.Bridge }, quorum.WaitForAll)
+	hasSameControl := func(a, b protocol.Summary) bool { return a.Bridge == b.Bridge }
+	summary, results, err := newSummaryReader(replicas).ReadMajority(ctx, hasSameControl, quorum.WaitForAll)
 	if err == nil {
 		return summary, true
 	}
@@ -80,6 +85,7 @@ var ErrFork = errors.New("the arbiter's roots differ from the accepted ones")
 // endpoints has reported no pause within the last second. The hold runs only while each payment takes under 2 s.
 //
 // A release can be yielded again after a restart or a restore, so pay with its WithdrawalHash as the idempotency key.
+// The list is that of a majority, so a minority of the endpoints can neither hide a release nor end the stream.
 // The stream waits out outages. It ends after it yields an error: when ctx ends, with ErrFork, or for invalid data.
 func (c *Client) StreamPayments(
 	ctx context.Context, hold time.Duration, cursor PaymentCursor,
@@ -90,7 +96,7 @@ func (c *Client) StreamPayments(
 			yield(Payment{}, errors.New("a payer must pin Signers and GenesisHash, and verify certificates"))
 			return
 		}
-		s := &paymentStream{source: c, genesisHash: c.options.GenesisHash, hold: hold}
+		s := &paymentStream{verifyLink: c.VerifyLink, genesisHash: c.options.GenesisHash, hold: hold}
 		for _, endpoint := range opstack.RemoveDuplicateURLs(c.options.Endpoints) {
 			s.replicas = append(s.replicas, c.SingleAttempt(slices.Index(c.options.Endpoints, endpoint)))
 		}
@@ -98,24 +104,19 @@ func (c *Client) StreamPayments(
 	}
 }
 
-// paymentSource is the part of Client that a paymentStream reads. It returns only roots with a verified certificate.
-type paymentSource interface {
-	ReleaseLister
-	GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
-	VerifyLink(ctx context.Context, parentID protocol.Hash, root protocol.Root) ([]protocol.Hash, error)
-}
-
 // paymentStream keeps no release in memory. It reads those that wait for a hold again when that has ended.
 type paymentStream struct {
-	source      paymentSource
-	replicas    []SummaryReader
+	replicas    paymentReplicas
+	verifyLink  func(ctx context.Context, parentID protocol.Hash, root protocol.Root) ([]protocol.Hash, error)
 	genesisHash protocol.Hash
 	hold        time.Duration
 
 	clock HoldClock
-	// summary is the last one of a majority, which was requested at summaryTime.
-	summary     protocol.Summary
-	summaryTime time.Time
+	// control is the last one of a majority, which was requested at controlTime.
+	control     protocol.BridgeState
+	controlTime time.Time
+	// resolvedEpoch is the last one on which a majority has agreed.
+	resolvedEpoch protocol.Uint64
 	// roots holds the accepted roots from epoch 1 on, and holdStarts the reading of clock at each acceptance.
 	roots      []protocol.Root
 	holdStarts []time.Duration
@@ -132,8 +133,7 @@ func (s *paymentStream) run(ctx context.Context, cursor PaymentCursor, yield fun
 	s.cursor, s.scanned = cursor, cursor.Paid
 	for {
 		err := s.waitUntilUnpaused(ctx)
-		// The roots before the cursor's are not known to be the payer's until they link to it.
-		if err == nil && protocol.Uint64(len(s.roots)) >= s.cursor.ClearedEpoch {
+		if err == nil {
 			err = s.scanReleases(ctx, yield)
 		}
 		if err = cmp.Or(err, sleepBetweenPolls(ctx)); err != nil {
@@ -162,7 +162,7 @@ func (s *paymentStream) waitUntilUnpaused(ctx context.Context) error {
 		}
 		requestTime, holdTime := time.Now(), s.clock.GetTime()
 		if summary, hasMajority := ReadMajorityControl(ctx, s.replicas); hasMajority {
-			s.summary, s.summaryTime = summary, requestTime
+			s.control, s.controlTime = summary.Bridge, requestTime
 			s.clock.RenewLease(summary.Bridge.Paused)
 			if !summary.Bridge.Paused {
 				s.endHolds(holdTime)
@@ -175,10 +175,10 @@ func (s *paymentStream) waitUntilUnpaused(ctx context.Context) error {
 	}
 }
 
-// endHolds clears the roots whose hold had ended at the reading holdTime, which precedes the summary.
+// endHolds clears the roots whose hold had ended at the reading holdTime, which precedes controlTime.
 func (s *paymentStream) endHolds(holdTime time.Duration) {
 	for index := s.cursor.ClearedEpoch; index < protocol.Uint64(len(s.roots)); index++ {
-		root, deniedEpoch := s.roots[index], s.summary.Bridge.DeniedEpoch
+		root, deniedEpoch := s.roots[index], s.control.DeniedEpoch
 		if holdTime < s.holdStarts[index]+s.hold || (deniedEpoch != 0 && root.Epoch >= deniedEpoch) {
 			return
 		}
@@ -189,48 +189,51 @@ func (s *paymentStream) endHolds(holdTime time.Duration) {
 // acceptRoots appends one page of roots, if they have their certificates.
 func (s *paymentStream) acceptRoots(ctx context.Context) error {
 	nextEpoch := protocol.Uint64(len(s.roots)) + 1
-	if nextEpoch > s.summary.ResolvedEpoch {
+	if nextEpoch > s.resolvedEpoch {
 		return nil
 	}
-	pageContext, cancel := context.WithTimeout(ctx, rootTimeout)
-	defer cancel()
-	page, err := s.source.GetRoots(pageContext, nextEpoch, 0)
-	if err != nil {
-		return nil //nolint:nilerr // A root without a certificate must not delay the releases of earlier ones.
-	}
+	roots := s.replicas.readRoots(ctx, nextEpoch)
 	links, ctx := errgroup.WithContext(ctx)
 	links.SetLimit(maxLinkRequests)
 	parentID := s.genesisHash
 	if len(s.roots) > 0 {
 		parentID = s.roots[len(s.roots)-1].ClaimID
 	}
-	for index, root := range page.Items {
+	for index, root := range roots {
 		linkedID := parentID
 		links.Go(func() error {
 			if root.Epoch == s.cursor.ClearedEpoch && root.ClaimID != s.cursor.ClearedClaimID {
 				return fmt.Errorf("%w: epoch %d has claim %s, expected %s",
 					ErrFork, root.Epoch, root.ClaimID, s.cursor.ClearedClaimID)
 			}
-			_, err := s.source.VerifyLink(ctx, linkedID, root)
+			_, err := s.verifyLink(ctx, linkedID, root)
 			return err
 		})
-		parentID, page.Items[index].Signatures = root.ClaimID, nil
+		parentID, roots[index].Signatures = root.ClaimID, nil
 	}
 	if err := links.Wait(); err != nil {
 		return err
 	}
-	s.roots = append(s.roots, page.Items...)
-	s.holdStarts = append(s.holdStarts, slices.Repeat([]time.Duration{s.clock.GetTime()}, len(page.Items))...)
+	s.roots = append(s.roots, roots...)
+	s.holdStarts = append(s.holdStarts, slices.Repeat([]time.Duration{s.clock.GetTime()}, len(roots))...)
 	return nil
 }
 
 // scanReleases yields the releases that are new, or whose hold has ended since the last scan.
 func (s *paymentStream) scanReleases(ctx context.Context, yield func(Payment, error) bool) error {
-	summary, roots, cursor, position := s.summary, s.roots, s.cursor, s.scanned
+	summary, err := s.replicas.readListSummary(ctx)
+	if err != nil {
+		return nil //nolint:nilerr // The replicas differ while the list grows, and the next poll asks again.
+	}
+	s.resolvedEpoch = summary.ResolvedEpoch
+	roots, cursor, position := s.roots, s.cursor, s.scanned
+	if protocol.Uint64(len(roots)) < cursor.ClearedEpoch {
+		return nil // The roots before the cursor's are not known to be the payer's until they link to it.
+	}
 	if cursor.ClearedEpoch > s.scannedEpoch {
 		position = cursor.Paid
 	}
-	reader := ReleaseReader{Lister: s.source}
+	reader := ReleaseReader{Lister: s.replicas}
 	reader.GetAcceptedRoot = func(_ context.Context, epoch protocol.Uint64) (*protocol.Root, error) {
 		if epoch > cursor.ClearedEpoch {
 			return nil, nil
@@ -238,7 +241,11 @@ func (s *paymentStream) scanReleases(ctx context.Context, yield func(Payment, er
 		return &roots[epoch-1], nil
 	}
 	for releases, err := range reader.ReadPages(ctx, position.Count+1, summary) {
-		if err != nil {
+		if errors.Is(err, quorum.ErrNoMajority) {
+			// The next scan begins at cursor.Paid, and so can repeat some payments.
+			s.cursor.Paid, s.scanned = cursor.Paid, cursor.Paid
+			return nil
+		} else if err != nil {
 			return err
 		}
 		for _, release := range releases {
@@ -257,7 +264,7 @@ func (s *paymentStream) scanReleases(ctx context.Context, yield func(Payment, er
 		}
 	}
 	if position != (ListPosition{summary.ReleaseCount, summary.ReleaseHash}) {
-		// A restore has changed the list, or a replica has sent another one.
+		// A restore has changed the list.
 		cursor.Paid, position = ListPosition{}, ListPosition{}
 	}
 	s.cursor.Paid, s.scanned, s.scannedEpoch = cursor.Paid, position, cursor.ClearedEpoch
@@ -265,7 +272,7 @@ func (s *paymentStream) scanReleases(ctx context.Context, yield func(Payment, er
 }
 
 func (s *paymentStream) yieldPayment(ctx context.Context, payment Payment, yield func(Payment, error) bool) error {
-	if time.Since(s.summaryTime) > maxControlAge {
+	if time.Since(s.controlTime) > maxControlAge {
 		if err := s.waitUntilUnpaused(ctx); err != nil {
 			return err
 		}

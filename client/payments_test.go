@@ -22,6 +22,8 @@ type fakeOutbox struct {
 	roots    []protocol.Root
 	releases []protocol.Release
 	control  protocol.BridgeState
+	// changePage, unless it is nil, falsifies each page of releases.
+	changePage func([]protocol.ReleaseRecord) []protocol.ReleaseRecord
 }
 
 func newTestReleases(epoch protocol.Uint64) (protocol.Hash, []protocol.Release) {
@@ -70,7 +72,7 @@ func (o *fakeOutbox) GetSummary(context.Context) (summary protocol.Summary, err 
 func (o *fakeOutbox) GetRoots(
 	_ context.Context, from protocol.Uint64, _ int,
 ) (page protocol.Page[protocol.Root], err error) {
-	o.applyChange(func() { page.Items = slices.Clone(o.roots[from-1:]) })
+	o.applyChange(func() { page.Items = slices.Clone(o.roots[min(int(from-1), len(o.roots)):]) })
 	return page, nil
 }
 
@@ -84,7 +86,13 @@ func (*fakeOutbox) VerifyLink(_ context.Context, parentID protocol.Hash, root pr
 func (o *fakeOutbox) GetReleases(
 	_ context.Context, from protocol.Uint64, limit int,
 ) (page protocol.Page[protocol.ReleaseRecord], err error) {
-	o.applyChange(func() { page.Items = protocol.NumberReleases(from, o.releases[from-1:][:min(limit, 2)]) })
+	o.applyChange(func() {
+		remaining := o.releases[min(int(from-1), len(o.releases)):]
+		page.Items = protocol.NumberReleases(from, remaining[:min(limit, 2, len(remaining))])
+		if o.changePage != nil && len(page.Items) > 0 {
+			page.Items = o.changePage(page.Items)
+		}
+	})
 	return page, nil
 }
 
@@ -104,9 +112,9 @@ type testPayer struct {
 	err    error
 }
 
-func startPayer(t *testing.T, cursor PaymentCursor, source *fakeOutbox, otherReplicas ...SummaryReader) *testPayer {
+func startPayer(t *testing.T, cursor PaymentCursor, source *fakeOutbox, otherReplicas ...paymentReplica) *testPayer {
 	p := &testPayer{t: t}
-	s := &paymentStream{source: source, replicas: append(otherReplicas, source), hold: testHold}
+	s := &paymentStream{verifyLink: source.VerifyLink, replicas: append(otherReplicas, source), hold: testHold}
 	go s.run(t.Context(), cursor, func(payment Payment, err error) bool {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -187,4 +195,36 @@ func TestPaymentsStartAgainAfterARestoreAndEndAtAFork(t *testing.T) {
 		payer.requirePaidWithin(2 * testHold)
 		require.ErrorIs(t, payer.err, ErrFork)
 	})
+}
+
+func TestOneLyingReplicaNeitherHidesNorRepeatsAPayment(t *testing.T) {
+	type page = []protocol.ReleaseRecord
+	changeFirst := func(change func(*protocol.Release)) func(*fakeOutbox) {
+		return func(o *fakeOutbox) { change(&o.releases[0]) }
+	}
+	for name, falsify := range map[string]func(*fakeOutbox){
+		"imported":      changeFirst(func(r *protocol.Release) { r.Proof, r.Imported = nil, true }),
+		"invalid proof": changeFirst(func(r *protocol.Release) { r.Proof.WithdrawalProof = nil }),
+		"later epoch":   changeFirst(func(r *protocol.Release) { r.Epoch = 9 }),
+		"shorter list":  func(o *fakeOutbox) { o.releases = o.releases[1:] },
+		"longer list":   func(o *fakeOutbox) { o.listRelease(1, 5) },
+		"no roots":      func(o *fakeOutbox) { o.roots = nil },
+		"empty page":    func(o *fakeOutbox) { o.changePage = func(page) page { return nil } },
+		"wrong number":  func(o *fakeOutbox) { o.changePage = func(items page) page { return items[1:] } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				liar, honest := new(fakeOutbox), new(fakeOutbox)
+				var hashes []protocol.Hash
+				for _, replica := range []*fakeOutbox{liar, honest} {
+					replica.resolveEpoch()
+					hashes = []protocol.Hash{replica.listRelease(1, 0), replica.listRelease(1, 1)}
+				}
+				falsify(liar)
+				payer := startPayer(t, PaymentCursor{}, liar, honest, honest)
+				payer.requirePaidWithin(2*testHold, hashes...)
+				require.NoError(t, payer.err)
+			})
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"sync"
 
 	"arbiter/internal/opstack"
@@ -40,6 +41,9 @@ type CheckedRelease struct {
 // ReleaseReader reads and verifies the list of releases. It applies no hold, pause or denial: see StreamPayments.
 type ReleaseReader struct {
 	Lister ReleaseLister
+	// GetConfirmedPage, unless it is nil, reads a page again if it has a release that is not proven. The hash chain of
+	// the list covers neither a proof nor the flag Imported, so one replica could otherwise prevent a payment for good.
+	GetConfirmedPage PageFunc[protocol.ReleaseRecord]
 	// GetAcceptedRoot returns the root that the payer has accepted for an epoch, or nil if it has none yet.
 	// It is called from another goroutine.
 	GetAcceptedRoot func(ctx context.Context, epoch protocol.Uint64) (*protocol.Root, error)
@@ -78,15 +82,10 @@ func (r ReleaseReader) sendPages(
 	getPage := SelectReleasePages(r.Lister, summary.RuleVersion)
 	for first <= summary.ReleaseCount {
 		limit := int(min(summary.ReleaseCount-first+1, protocol.MaxBatchReleaseCount))
-		page, err := getPage(ctx, first, limit)
-		if err != nil {
-			return fmt.Errorf("read release %d: %w", first, err)
+		checked, err := r.readPage(ctx, getPage, first, limit)
+		if r.GetConfirmedPage != nil && slices.ContainsFunc(checked, isUnproven) {
+			checked, err = r.readPage(ctx, r.GetConfirmedPage, first, limit)
 		}
-		if len(page.Items) == 0 || len(page.Items) > limit {
-			return fmt.Errorf("%w: the page at release %d has %d items, expected 1 to %d",
-				ErrInvalidResponse, first, len(page.Items), limit)
-		}
-		checked, err := r.checkReleases(ctx, first, page.Items)
 		if err != nil {
 			return err
 		}
@@ -98,6 +97,22 @@ func (r ReleaseReader) sendPages(
 		}
 	}
 	return nil
+}
+
+func isUnproven(release CheckedRelease) bool { return !release.IsProven }
+
+func (r ReleaseReader) readPage(
+	ctx context.Context, getPage PageFunc[protocol.ReleaseRecord], first protocol.Uint64, limit int,
+) ([]CheckedRelease, error) {
+	page, err := getPage(ctx, first, limit)
+	if err != nil {
+		return nil, fmt.Errorf("read release %d: %w", first, err)
+	}
+	if len(page.Items) == 0 || len(page.Items) > limit {
+		return nil, fmt.Errorf("%w: the page at release %d has %d items, expected 1 to %d",
+			ErrInvalidResponse, first, len(page.Items), limit)
+	}
+	return r.checkReleases(ctx, first, page.Items)
 }
 
 func (r ReleaseReader) checkReleases(

@@ -58,6 +58,7 @@ type linkVerifier interface {
 type replicaClient interface {
 	linkVerifier
 	connect.RulesReader
+	client.ReleaseLister
 	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
 	GetPayouts(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	StreamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error]

@@ -10,10 +10,10 @@ import (
 	"arbiter/protocol"
 )
 
-// readFromMajority returns a function that reads a page from all configured replicas, because deposits and payouts have
-// no certificate. It returns the items on which a majority agrees. If no majority answers within majorityTimeout, the
-// replicas that have answered must all agree, so that lost replicas in arbiter_urls block no payout.
-func readFromMajority[T comparable](
+// readFromMajority returns a function that reads a page from all configured replicas, for items that no certificate
+// proves. It returns the items on which a majority agrees. If no majority answers within majorityTimeout, the replicas
+// that have answered must all agree, so that lost replicas in arbiter_urls block no payment.
+func readFromMajority[T any](
 	f *follower, getOwnPage client.PageFunc[T],
 	getPage func(replicaClient, context.Context, protocol.Uint64, int) (protocol.Page[T], error),
 ) client.PageFunc[T] {
@@ -21,7 +21,7 @@ func readFromMajority[T comparable](
 		return getOwnPage
 	}
 	return func(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[T], error) {
-		hasSameHead := quorum.CompareHeads(quorum.IsEqual[T])
+		hasSameHead := quorum.CompareHeads(quorum.IsDeepEqual[T])
 		_, results, err := quorum.Reader[replicaClient, []T]{
 			Nodes: f.replicas, Timeout: majorityTimeout, RetryDelay: retry.NewConstant(pollInterval),
 			Query: func(ctx context.Context, replica replicaClient) ([]T, error) {
@@ -41,6 +41,6 @@ func readFromMajority[T comparable](
 				return protocol.Page[T]{}, fmt.Errorf("replicas disagree, and no majority decides: %w", err)
 			}
 		}
-		return protocol.Page[T]{Items: quorum.FindMajorityPrefix(votes, nodeCount, quorum.IsEqual)}, nil
+		return protocol.Page[T]{Items: quorum.FindMajorityPrefix(votes, nodeCount, quorum.IsDeepEqual)}, nil
 	}
 }

@@ -108,3 +108,27 @@ func TestBridgeOfAnL1DeploymentReleasesNothing(t *testing.T) {
 	f.domain.Vault = &protocol.Vault{}
 	requireOutcome(t, f, newClaim(t, 1, 1), 0, ReasonPaidOnL1)
 }
+
+// The hash chain of the releases covers neither a proof nor the flag imported.
+func TestReplicaThatAltersAProofPreventsNoCredit(t *testing.T) {
+	for name, falsify := range map[string]func(*protocol.Release){
+		"imported":      func(r *protocol.Release) { r.Proof, r.Imported = nil, true },
+		"no proof":      func(r *protocol.Release) { r.Proof = nil },
+		"invalid proof": func(r *protocol.Release) { r.Proof.WithdrawalProof = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
+				liar, honest := newArbiter(), newArbiter()
+				for _, replica := range []*fakeArbiter{liar, honest} {
+					replica.resolveEpoch(t)
+					replica.listRelease(newClaim(t, 1, 1).toRelease())
+				}
+				falsify(&liar.releases[0].Release)
+				replicas := newPolledReplicas(liar, honest, honest)
+				f, _ := startFollower(t, liar, openTestStore(t, vfs.NewMem()), replicas...)
+				advanceClock(3 * pollInterval)
+				requireBalance(t, f.store, withdrawalWei)
+			})
+		})
+	}
+}

@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"sync/atomic"
 )
@@ -53,6 +54,9 @@ func IsMajority(count, nodeCount int) bool { return 2*count > nodeCount }
 
 // IsEqual is the isEqual argument for comparable answers.
 func IsEqual[T comparable](a, b T) bool { return a == b }
+
+// IsDeepEqual is the isEqual argument for answers with pointers or slices.
+func IsDeepEqual[T any](a, b T) bool { return reflect.DeepEqual(a, b) }
 
 // Vote is the answer from one configured endpoint.
 type Vote[T any] struct {
