@@ -52,7 +52,7 @@ func (c *Client) ListWithdrawalPage(
 }
 
 // FindCursorInLogs is FindWithdrawalCursor for an earlier block than that of outputRoot, and needs no state of it. The
-// result has no proof: it follows from the first later log that a majority of the nodes has, if a majority exists.
+// result has no proof: it follows from the first later log that a majority of the nodes has.
 func (c *Client) FindCursorInLogs(
 	ctx context.Context, earlierBlock, block protocol.Uint64, outputRoot protocol.Hash,
 ) (WithdrawalCursor, error) {
@@ -63,7 +63,7 @@ func (c *Client) FindCursorInLogs(
 	if err != nil {
 		return WithdrawalCursor{}, err
 	}
-	count, err := queryPreferringMajority(ctx, c, func(ctx context.Context, node *Node) (protocol.Uint64, error) {
+	count, err := QueryMajority(ctx, c, func(ctx context.Context, node *Node) (protocol.Uint64, error) {
 		for start, size := earlierBlock, protocol.Uint64(1); start < block; size = min(2*size, maxLogBlockCount) {
 			page, err := node.readLogs(ctx, start, min(start+size, block))
 			if err != nil {

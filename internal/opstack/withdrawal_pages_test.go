@@ -67,3 +67,17 @@ func TestPagesListEachWithdrawalOnceFromAnyCursorBlock(t *testing.T) {
 		require.Equal(t, opstack.WithdrawalCursor{Block: block, Count: count}, cursor)
 	}
 }
+
+// A lower count would make a finalizer pay withdrawals that a bridge has paid, and a higher one would omit some.
+func TestOneOfTwoNodesDoesNotDecideTheFirstCursor(t *testing.T) {
+	chain := opstacktest.NewChain()
+	chain.AppendBlock(3, protocol.Address{1}, protocol.NewAmount(7))
+	root := chain.AppendBlock(3, protocol.Address{1}, protocol.NewAmount(7))
+	for _, nonce := range []uint64{0, 5} {
+		faulty := opstacktest.Node{Chain: chain, ChangeLogs: func([]*types.Log) []*types.Log {
+			return []*types.Log{opstack.Withdrawal{Nonce: opstack.EncodeNonce(nonce)}.NewLog()}
+		}}
+		_, err := connectToChain(t, faulty, opstacktest.Node{Chain: chain}).FindCursorInLogs(t.Context(), 1, 2, root)
+		require.ErrorIs(t, err, opstack.ErrUnknown)
+	}
+}

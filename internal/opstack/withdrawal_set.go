@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -12,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
 
+	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
 
@@ -23,6 +25,8 @@ const (
 	expectedLogCount = 4000
 	maxLogBlockCount = 10_000
 	maxProofSlots    = 256
+	// suspectDelay is the time that the other nodes have to serve a page of logs before the suspect is asked.
+	suspectDelay = 20 * time.Second
 )
 
 var errLogsIncomplete = fmt.Errorf("%w: the logs are incomplete", ErrUnknown)
@@ -54,6 +58,9 @@ type WithdrawalSet struct {
 	// preferredIndex is this set's own Client.preferredIndex.
 	preferredIndex atomic.Int64
 	hasFailed      atomic.Bool
+	// suspect is nil, or the first node of the last set that has failed. False logs are detected only later, so a
+	// faulty node that outruns the others would otherwise fail every set. The suspect changes with each failure.
+	suspect *Node
 }
 
 // OpenWithdrawalSet proves the number of withdrawals in outputRoot, which is the output root of block.
@@ -61,7 +68,10 @@ func (c *Client) OpenWithdrawalSet(
 	ctx context.Context, block protocol.Uint64, outputRoot protocol.Hash,
 ) (*WithdrawalSet, error) {
 	s := &WithdrawalSet{End: WithdrawalCursor{Block: block}, client: c, outputRoot: outputRoot}
-	s.preferredIndex.Store(c.failedSetCount.Load())
+	if count := c.failedSetCount.Load(); count > 0 {
+		s.preferredIndex.Store(count)
+		s.suspect = c.nodes[int(count-1)%len(c.nodes)]
+	}
 	proof, err := queryNodesFrom(ctx, c, &s.preferredIndex, func(ctx context.Context, node *Node) (Proof, error) {
 		proof, err := node.buildSlotProof(ctx, withdrawalCountSlot, block)
 		if err == nil {
@@ -178,6 +188,10 @@ type logPage struct {
 func (s *WithdrawalSet) readLogs(
 	ctx context.Context, node *Node, from WithdrawalCursor, lastBlock protocol.Uint64,
 ) (logPage, error) {
+	isPreferred := node == s.client.nodes[int(s.preferredIndex.Load())%len(s.client.nodes)]
+	if delay := retry.NewConstant(suspectDelay); node == s.suspect && !isPreferred && !delay.Wait(ctx) {
+		return logPage{}, ctx.Err()
+	}
 	page, err := node.readLogs(ctx, from.Block, lastBlock)
 	page.withdrawals = slices.DeleteFunc(page.withdrawals, func(included IncludedWithdrawal) bool {
 		return included.Withdrawal.Nonce[0] < uint64(from.Count)

@@ -4,6 +4,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
@@ -82,4 +83,23 @@ func TestNodeCanNeitherAddNorOmitAWithdrawal(t *testing.T) {
 			require.Equal(t, protocol.Address{1}, listed[5].Withdrawal.Target)
 		})
 	}
+}
+
+func TestFaultyNodeThatAnswersFirstDoesNotFailEverySet(t *testing.T) {
+	t.Parallel()
+	omitLogs := func([]*types.Log) []*types.Log { return nil }
+	faulty := opstacktest.Node{Chain: opstacktest.NewChain(), ChangeLogs: omitLogs}
+	slow := opstacktest.Node{Chain: opstacktest.NewChain(), ChangeLogs: func(logs []*types.Log) []*types.Log {
+		time.Sleep(1500 * time.Millisecond) // The client asks the next node after one second.
+		return logs
+	}}
+	faulty.Chain.AppendBlock(3, protocol.Address{1}, protocol.NewAmount(7))
+	root := slow.Chain.AppendBlock(3, protocol.Address{1}, protocol.NewAmount(7))
+	client := connectToChain(t, faulty, slow)
+	listed, _, err := client.ListWithdrawals(t.Context(), opstack.WithdrawalCursor{}, 1, root)
+	if err != nil {
+		listed, _, err = client.ListWithdrawals(t.Context(), opstack.WithdrawalCursor{}, 1, root)
+	}
+	require.NoError(t, err)
+	require.Len(t, listed, 3)
 }
