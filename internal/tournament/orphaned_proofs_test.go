@@ -60,3 +60,13 @@ func TestOrphanedProofIsDeletedWhenItsEpochResolves(t *testing.T) {
 	h.advanceTo(testFallbackMs)
 	require.Zero(t, h.store.countKeys(tableOrphanedProof))
 }
+
+// A replica serves the latest root ahead of its applier only before EarliestResolutionMs.
+func TestEarliestResolutionAllowsForTheProposalOfAProvenClaim(t *testing.T) {
+	h, child, _ := orphanProvenClaim(t, withVersion5)
+	h.advanceTo(h.timeMs + testFallbackMs)
+	earliestMs := h.EarliestResolutionMs()
+	h.requireAccepted(h.makeProposal("v1", child))
+	require.Equal(t, protocol.StatusResolved, h.getStatus(child))
+	require.LessOrEqual(t, earliestMs, h.timeMs)
+}

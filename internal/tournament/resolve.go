@@ -44,8 +44,12 @@ func (m *Machine) NextDeadlineMs() (uint64, bool) {
 }
 
 // EarliestResolutionMs returns an arbiter time before which the next epoch resolves only by a command for which
-// protocol.CanResolveAtAnyTime holds. It allows for a proposal that endorses the epoch's only claim.
+// protocol.CanResolveAtAnyTime holds. It allows for a proposal that endorses the epoch's only claim, and for one whose
+// claim has an orphaned proof.
 func (m *Machine) EarliestResolutionMs() uint64 {
+	if m.findProvenChild(m.resolved) != nil {
+		return 0
+	}
 	earliestMs := m.nowMs + m.rules.Parameters.WindowMs
 	if c := m.resolved.getChildren().getOnlyClaim(); c != nil {
 		earliestMs = m.getWindowEndMs(c, true)
