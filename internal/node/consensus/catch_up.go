@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/storage"
@@ -13,7 +14,10 @@ import (
 	"arbiter/internal/platform/service"
 )
 
-var errOutdatedSource = errors.New("a voter has a later term than the downloaded snapshot")
+var (
+	errOutdatedSource    = errors.New("a voter has a later term than the downloaded snapshot")
+	errReplacedInDispute = errors.New("a snapshot replaces a state that another voter disputes")
+)
 
 // laggingError ends the incarnation of an intact member that needs entries which the source has compacted.
 type laggingError struct {
@@ -59,7 +63,14 @@ func (s *supervisor) catchUp(ctx context.Context, lagging *laggingError, state r
 	if state.Term < position.Term {
 		state = s.newHardState(position)
 	}
-	return staging.Commit(state, func(*storage.Manifest) {})
+	previous := s.dependencies.directory.Manifest()
+	return staging.Commit(state, func(manifest *storage.Manifest) {
+		// A disputed state can be the only copy of acknowledged entries, so the directory keeps it.
+		if len(previous.HashMismatches) > 0 {
+			s.reportDivergence(errReplacedInDispute)
+			manifest.DivergedAt, manifest.DivergedGeneration = time.Now(), previous.Generation
+		}
+	})
 }
 
 // concludeConsultation follows askWitnesses on an ended incarnation. It fails unless the directory is trusted.
@@ -73,28 +84,41 @@ func (s *supervisor) concludeConsultation(ctx context.Context, ended *Incarnatio
 	return ctx.Err()
 }
 
-// findSnapshotSource returns a laggingError if the reachable voter that would win an election has compacted the entries
-// after this member's log. It returns nil if that voter disputes this member's state, so that a fork is reported first.
-func (n *Incarnation) findSnapshotSource() *laggingError {
-	d := n.dependencies
-	sourceID, status := n.findLatestVoter()
-	lastIndex, _ := n.store.Log.LastIndex()
-	lastTerm, _ := n.store.Log.Term(lastIndex)
-	switch {
-	case status.CompactedIndex <= lastIndex, status.Term < lastTerm:
-	case status.Compared.Index != 0 && status.Compared != n.findComparable(status.Compared):
-	case d.options.CanFollow != nil && !d.options.CanFollow(sourceID):
-	default:
-		return &laggingError{sourceID: sourceID, compactedIndex: status.CompactedIndex}
+// waitForSnapshotSource returns a laggingError if the reachable voter that would win an election is a snapshot source.
+// It first waits until that voter has compared this member's state, so that no snapshot replaces a fork unnoticed.
+func (n *Incarnation) waitForSnapshotSource(ctx context.Context) *laggingError {
+	for {
+		sourceID, status := n.findLatestVoter()
+		switch {
+		case !n.isSnapshotSource(sourceID, status):
+			return nil
+		case status.PingedPosition == n.GetState().Position:
+			return &laggingError{sourceID: sourceID, compactedIndex: status.CompactedIndex}
+		case !service.Sleep(ctx, contactPollInterval):
+			return nil
+		}
 	}
-	return nil
 }
 
-// findLatestVoter returns the other reachable voter with the highest applied term and index, or zeros.
+// isSnapshotSource reports whether a voter has compacted the entries after this member's log, and does not dispute
+// this member's state.
+func (n *Incarnation) isSnapshotSource(voterID uint64, status peerapi.Status) bool {
+	canFollow := n.dependencies.options.CanFollow
+	lastIndex, _ := n.store.Log.LastIndex()
+	lastTerm, _ := n.store.Log.Term(lastIndex)
+	return status.CompactedIndex > lastIndex && status.Term >= lastTerm &&
+		(status.Compared.Index == 0 || status.Compared == n.findComparable(status.Compared)) &&
+		(canFollow == nil || canFollow(voterID))
+}
+
+// findLatestVoter returns the other reachable voter with the highest applied term and index, or zeros. The membership
+// can be outdated, so it skips a name that has passed to a non-voting replica, whose key must not suffice to forge a
+// voter's state.
 func (n *Incarnation) findLatestVoter() (latestID uint64, latest peerapi.Status) {
+	d := n.dependencies
 	for _, id := range n.GetState().Members.VoterIDs {
-		status := n.dependencies.peers.GetStatus(id)
-		if status != nil && isBehind(getShownProgress(&latest), getShownProgress(status)) {
+		status := d.peers.GetStatus(id)
+		if status != nil && !d.isNonVoting(id) && isBehind(getShownProgress(&latest), getShownProgress(status)) {
 			latestID, latest = id, *status
 		}
 	}

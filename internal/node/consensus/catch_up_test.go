@@ -17,10 +17,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/node/storage/raftlog"
 	"arbiter/internal/platform/clocktest"
+	"arbiter/internal/platform/pki"
 	"arbiter/internal/tournament"
 )
 
@@ -210,5 +212,60 @@ func TestDownloadFromAnUnelectedForkIsNotCommitted(t *testing.T) {
 		current.start()
 		lagging.requireOutage(errOutdatedSource.Error())
 		require.EqualValues(t, 2, lagging.GetState().Index)
+	})
+}
+
+// The fork's term is later than that of the others' last compacted entry, which only an answer to a ping shows.
+func TestDisputedForkIsKeptWhenASnapshotReplacesIt(t *testing.T) {
+	for name, runningCount := range map[string]int{"before an election": 1, "from a leader": 2} {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
+			cluster := newStoppedCluster(t, 3)
+			forked, majority := cluster.nodes[0], cluster.nodes[1:]
+			forked.installFork(5, 3, 100)
+			// The first answers are to pings that precede the incarnation.
+			forked.settings.Peers = map[string]string{}
+			forked.settings.OpenMachine = func(state *storage.State, members *membership.Record) (Machine, error) {
+				time.Sleep(time.Second + time.Millisecond)
+				return openCounter(state, members)
+			}
+			for _, n := range majority {
+				forked.settings.Peers[n.member.Name] = n.member.Address
+				n.installFork(10, 2, 1)
+				n.start()
+			}
+			majority[0].commit()
+			count := majority[0].readCount()
+			for _, n := range majority[runningCount:] {
+				n.stop()
+			}
+			forked.start()
+			require.Equal(t, count, forked.readCount())
+			require.EqualValues(t, 1, forked.GetMetrics().DivergenceCount.Load())
+			kept, _ := filepath.Glob(filepath.Join(forked.settings.DataDir, "diverged*"))
+			require.Len(t, kept, 1)
+		})
+	}
+}
+
+// The lagging voter's membership is from before a voter's name passed to a non-voting replica.
+func TestDownloadBeforeAnElectionIsNeverFromANonVotingReplica(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 3)
+		lagging, voter, nonVoter := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+		files, err := cluster.authority.IssueNonVoting(t.TempDir(), nonVoter.member.Name)
+		require.NoError(t, err)
+		nonVoter.identity, err = files.Load(pki.RoleReplica)
+		require.NoError(t, err)
+		nonVoter.installFork(1000, 9, 100)
+		nonVoter.settings.CanCampaign = func() bool { return false }
+		lagging.installFork(5, 2, 1)
+		voter.installFork(5, 2, 1)
+		nonVoter.start()
+		lagging.start()
+		require.Eventually(t, func() bool { return lagging.GetPeers().GetStatus(nonVoter.GetID()) != nil },
+			testTimeout, pollInterval)
+		voter.start()
+		require.EqualValues(t, 1, lagging.readCount())
+		require.Less(t, lagging.GetState().Index, uint64(1000))
 	})
 }

@@ -128,6 +128,11 @@ func (s *supervisor) reportOutage(cause error) {
 	}
 }
 
+func (s *supervisor) reportDivergence(cause error) {
+	s.dependencies.metrics.DivergenceCount.Add(1)
+	s.dependencies.options.Logger.Error("state diverged", "cause", cause)
+}
+
 // rebuildRequest is a call of Host.Rebuild.
 type rebuildRequest struct {
 	edit   func(*storage.Directory) error
@@ -182,8 +187,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	})
 	s.current.Store(nil)
 	if errors.Is(cause, errDiverged) {
-		d.metrics.DivergenceCount.Add(1)
-		d.options.Logger.Error("state diverged", "cause", cause)
+		s.reportDivergence(cause)
 	}
 	if errors.Is(cause, errDiverged) || errors.Is(cause, errRolledBack) || storage.IsUntrusted(cause) {
 		s.untrustedReason = cause

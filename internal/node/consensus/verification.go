@@ -46,7 +46,7 @@ func (s *supervisor) waitForVerification(n *Incarnation, running verification) e
 		if time.Since(running.startedAt) < verificationTimeout {
 			continue
 		}
-		if !n.hasReadyMajorityOfPeers() || n.findSnapshotSource() != nil {
+		if !n.hasReadyMajorityOfPeers() || n.isSnapshotSource(n.findLatestVoter()) {
 			return context.Cause(n.ctx)
 		}
 		s.reportOutage(errVerifying)

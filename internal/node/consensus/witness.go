@@ -73,7 +73,7 @@ func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
 		return
 	}
 	// If the majority has to wait for a download, that overlaps the wait for the absent witnesses.
-	if lagging := n.findSnapshotSource(); lagging != nil && !n.hasReadyMajorityOfPeers() {
+	if lagging := n.waitForSnapshotSource(ctx); lagging != nil && !n.hasReadyMajorityOfPeers() {
 		lagging.unconsulted = n
 		n.end(lagging)
 		return

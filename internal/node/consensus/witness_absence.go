@@ -48,7 +48,7 @@ func (n *Incarnation) isAbsenceCheckValid(check *absenceCheck) bool {
 	voterCount := 1
 	for _, id := range members.VoterIDs {
 		if status := peerSet.GetStatus(id); status != nil && status.Index != 0 &&
-			peerSet.WasReachableAt(id, check.startedAt) {
+			peerSet.WasReachableAt(id, check.startedAt) && !n.dependencies.isNonVoting(id) {
 			voterCount++
 		}
 	}

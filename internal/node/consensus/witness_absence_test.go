@@ -47,3 +47,15 @@ func TestAbsenceCheckNeedsAMajorityThroughout(t *testing.T) {
 		require.False(t, current.isAbsenceCheckValid(check))
 	})
 }
+
+// The stored membership can be from before a voter's name passed to a non-voting replica.
+func TestNonVotingReplicaValidatesNoAbsenceCheck(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 2)
+		current, other := cluster.nodes[0].getIncarnation(), cluster.nodes[1]
+		check := current.startAbsenceCheck(current.ctx)
+		require.True(t, current.isAbsenceCheckValid(check))
+		current.dependencies.nonVotingIDs.Store(other.GetID(), other.getCertificate())
+		require.False(t, current.isAbsenceCheckValid(check))
+	})
+}

@@ -68,7 +68,7 @@ type Manifest struct {
 	// RecoveredAt and DivergedAt are the wall-clock times of the last recovery and divergence, for monitoring.
 	RecoveredAt time.Time `json:"recoveredAt,omitzero"`
 	DivergedAt  time.Time `json:"divergedAt,omitzero"`
-	// DivergedGeneration is the last generation that a majority contradicted. It is renamed once replaced.
+	// DivergedGeneration is the last generation that other voters contradicted. It is renamed once replaced.
 	DivergedGeneration string `json:"divergedGeneration,omitzero"`
 }
 

@@ -74,7 +74,7 @@ func (s *Staging) Commit(state raftlog.HardState, change func(*Manifest)) error 
 	return d.removeUnusedGenerations()
 }
 
-// keepDivergedGeneration keeps each state that a majority contradicted. After an undetected rollback of another
+// keepDivergedGeneration keeps each state that other voters contradicted. After an undetected rollback of another
 // member's volume, it can be the only copy of acknowledged entries.
 func (d *Directory) keepDivergedGeneration() error {
 	manifest := d.Manifest()

@@ -32,8 +32,10 @@ type Status struct {
 	VoterProof          []byte
 	// PaddingSize is the number of zero bytes that are sent with the status. It is 0 in a received status.
 	PaddingSize int
-	// ReceivedAt is when the answer to a ping arrived. It is not transmitted.
-	ReceivedAt time.Time
+	// ReceivedAt is when the answer to a ping arrived, and PingedPosition is the position in that ping, to which
+	// Compared refers. Neither is transmitted.
+	ReceivedAt     time.Time
+	PingedPosition storage.Position
 }
 
 // GetSyncLatency returns the best estimate of the time that the sender's next write of its log takes.

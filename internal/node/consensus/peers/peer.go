@@ -147,6 +147,7 @@ func (p *Peer) ping(ctx context.Context, client *peerapi.Client) bool {
 	own.PaddingSize = p.padding.takeSize(start)
 	answer, err := client.Ping(callContext, own)
 	elapsed := time.Since(start)
+	answer.PingedPosition = own.Position
 	isUsable := callContext.Err() == nil || !wasEstablished
 	if err == nil {
 		err = p.checkCertificate()
