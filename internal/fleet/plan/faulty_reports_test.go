@@ -1,14 +1,17 @@
 package plan_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/cost"
 	"arbiter/internal/fleet/plan"
+	"arbiter/protocol"
 )
 
 // sendReport reports for a worker that plantest does not simulate, and that must therefore have no free slot.
@@ -83,6 +86,49 @@ func TestInventedTasksDelayNoEpochBeyondItsBound(t *testing.T) {
 			s.AdvanceTo(s.Now + 100*ms)
 		}
 		require.Len(t, s.finishTimes, jobCount)
+	}
+}
+
+// The worker reports random tasks and results of the epoch's jobs, most of them with correct roots.
+func TestRandomReportsDelayNoEpochBeyondItsBound(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		s := newSimulation(t, []cost.Profile{cost.Default, cost.Expensive}[seed%2], 1+random.IntN(7), 1+random.IntN(7))
+		s.PlanInterval = 10 * ms
+		w, jobs := s.AddKeylessWorker("a", "address"), s.submitEpoch(1, 1+random.IntN(3), fleet.ClassRequired)
+		maxSize, maxDelay := 1+random.IntN(20), 1+random.IntN(5000)
+		newResult := func() fleet.Result {
+			start := random.IntN(stepCount)
+			result := newLeafResult(jobs[random.IntN(len(jobs))].Job, start, min(stepCount, start+1+random.IntN(maxSize)))
+			result.Kind = fleet.Kind(random.IntN(int(fleet.KindConfirm) + 1))
+			result.IsOwn, result.IsFallback = random.IntN(2) == 0, random.IntN(8) == 0
+			result.Part.PostRoot[31] = byte(random.IntN(8) / 7)
+			if random.IntN(8) == 0 {
+				result.Err = assert.AnError
+			}
+			return result
+		}
+		deadline := time.Duration(len(jobs)) * proofCost
+		for s.Now < deadline {
+			report := fleet.Report{SlotCount: random.IntN(2), OrderCount: random.Uint64N(4)}
+			for range report.SlotCount {
+				progress := fleet.Progress{
+					Work: random.Uint64(), ExecutedEnd: random.IntN(stepCount),
+					CPUTime: time.Duration(random.Int64N(int64(proofCost))), ElapsedTime: s.Now,
+				}
+				report.Tasks = append(report.Tasks, fleet.Status{TaskID: newResult().TaskID, Progress: progress})
+			}
+			for range random.IntN(4) {
+				report.Results = append(report.Results, newResult())
+			}
+			s.sendReport(w, report)
+			s.AdvanceTo(min(deadline, s.Now+time.Duration(1+random.IntN(maxDelay))*ms))
+		}
+		assert.Len(t, s.finishTimes, len(jobs), "seed %d", seed)
+		for _, j := range jobs {
+			assert.Contains(t, []protocol.Hash{{}, {stepCount}}, j.PostRoot, "seed %d", seed)
+		}
 	}
 }
 
