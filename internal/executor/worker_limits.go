@@ -2,14 +2,14 @@ package executor
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
-
-	"arbiter/internal/fleet/wire"
+	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 const (
@@ -17,6 +17,8 @@ const (
 	// as a further one.
 	maxMessageRate  = 40_000
 	messageUnitSize = 2 << 10
+	// A list of empty elements takes about 50 times its size once it is decoded, so larger messages take turns.
+	maxSmallMessageSize = 16 << 10
 )
 
 // limitedRegistrar keeps the workers from taking the CPU and the memory of the executor's own slots. Each stream method
@@ -33,7 +35,7 @@ func (r limitedRegistrar) RegisterService(service *grpc.ServiceDesc, implementat
 	limited := *service
 	limited.Streams = slices.Clone(service.Streams)
 	for index, method := range service.Streams {
-		streams, limiter := semaphore.NewWeighted(maxWorkerCount), r.newLimiter()
+		streams, limiter, decoderMutex := semaphore.NewWeighted(maxWorkerCount), r.newLimiter(), new(sync.Mutex)
 		limited.Streams[index].Handler = func(server any, stream grpc.ServerStream) error {
 			if !streams.TryAcquire(1) {
 				return errFleetFull
@@ -43,7 +45,7 @@ func (r limitedRegistrar) RegisterService(service *grpc.ServiceDesc, implementat
 			if err := limiter.Wait(stream.Context()); err != nil {
 				return err
 			}
-			return method.Handler(server, limitedStream{stream, limiter})
+			return method.Handler(server, limitedStream{stream, limiter, decoderMutex})
 		}
 	}
 	r.ServiceRegistrar.RegisterService(&limited, implementation)
@@ -52,6 +54,8 @@ func (r limitedRegistrar) RegisterService(service *grpc.ServiceDesc, implementat
 type limitedStream struct {
 	grpc.ServerStream
 	limiter *rate.Limiter
+	// decoderMutex is held while a message of over maxSmallMessageSize bytes is decoded.
+	decoderMutex *sync.Mutex
 }
 
 // RecvMsg waits before it reads, and charges the size afterwards. So neither an invalid message nor the end of the
@@ -60,9 +64,17 @@ func (s limitedStream) RecvMsg(message any) error {
 	if err := s.limiter.Wait(s.Context()); err != nil {
 		return err
 	}
-	err := s.ServerStream.RecvMsg(message)
-	// The message is partly decoded after an error.
-	decoded, _ := message.(proto.Message)
-	s.limiter.ReserveN(time.Now(), min(proto.Size(decoded), wire.MaxMessageSize)/messageUnitSize)
-	return err
+	var opaque emptypb.Empty
+	err := s.ServerStream.RecvMsg(&opaque)
+	encoded := opaque.ProtoReflect().GetUnknown()
+	s.limiter.ReserveN(time.Now(), len(encoded)/messageUnitSize)
+	if err != nil {
+		return err
+	}
+	if len(encoded) > maxSmallMessageSize {
+		s.decoderMutex.Lock()
+		defer s.decoderMutex.Unlock()
+	}
+	target, _ := message.(proto.Message)
+	return proto.Unmarshal(encoded, target)
 }
