@@ -157,3 +157,36 @@ func BenchmarkInventedTasks(b *testing.B) {
 		sendReports()
 	}
 }
+
+// The worker claims that another planner keeps all its slots busy.
+func TestInventedBusySlotsDoNotKeepTheExecutorsFromOptionalJobs(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, cost.Default, 7, 7)
+	w, report := s.AddKeylessWorker("a", "address"), fleet.Report{SlotCount: fleet.MaxSlotCount}
+	for epoch := range fleet.MaxSlotCount {
+		report.Tasks = append(report.Tasks, fleet.Status{TaskID: newLeafResult(newJob(2+epoch, 0), 0, 1).TaskID})
+	}
+	s.submitEpoch(1, 1, fleet.ClassOptional)
+	for ; s.Now < proofCost; s.AdvanceTo(s.Now + 500*ms) {
+		s.sendReport(w, report)
+	}
+	require.Len(t, s.finishTimes, 1)
+}
+
+// The worker sends wrong parts of the job before the executors prove it, and parts of invented jobs afterwards.
+func TestInventedResultsDisplaceNoResultOfAnExecutor(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, cost.Default, 7, 7, 7)
+	w := s.AddKeylessWorker("a", "address")
+	var wrong, invented fleet.Report
+	for index := range 3 * protocol.MaxSegmentCount {
+		result := newLeafResult(newJob(1, 0), 0, 1)
+		result.Part.PostRoot[30], result.Part.PostRoot[31] = byte(index), 1
+		wrong.Results = append(wrong.Results, result)
+		invented.Results = append(invented.Results, newLeafResult(newJob(2+index, 0), 0, 1))
+	}
+	s.sendReport(w, wrong)
+	s.waitForJobs(s.submitEpoch(1, 1, fleet.ClassOptional)...)
+	s.sendReport(w, invented)
+	s.requireDelay(0, s.submitEpoch(1, 1, fleet.ClassRequired)...)
+}

@@ -56,7 +56,7 @@ func (p *Planner) AddJob(now time.Time, job fleet.Job, rank fleet.Rank) *Job {
 func (p *Planner) newJob(job fleet.Job, rank fleet.Rank, isFallback bool) *Job {
 	j := &Job{Job: job, Rank: rank, proof: p.acquireProof(job, isFallback)}
 	j.proof.jobs = append(j.proof.jobs, j)
-	j.proof.changeTime = p.now
+	j.proof.changeTime, j.proof.isKnown = p.now, true
 	return j
 }
 

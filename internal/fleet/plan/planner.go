@@ -4,19 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common/lru"
-
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/cost"
 	"arbiter/protocol"
 )
 
 const (
-	// retainedProofCount holds two of the longest epochs, because a result from before the seal must last until then.
-	retainedProofCount = 2 * protocol.MaxSegmentCount
-	// maxIdleResultCount limits the results of those proofs together. An unsplit proof has two. It also
-	// limits what keyless workers add to the other proofs.
-	maxIdleResultCount = 8 * retainedProofCount
 	// maxInputInterval is exceeded only in a pause, because the local worker's reports are inputs.
 	maxInputInterval = 2 * fleet.ReportInterval
 )
@@ -44,13 +37,14 @@ type Planner struct {
 	fallback  fallback
 	// jobs holds the unfinished jobs by rank after each Plan. Until the next one, it also holds those that are removed.
 	jobs []*Job
-	// proofs holds those with a job or a running task, and idleProofs the others that have a result.
-	proofs     map[proofKey]*proof
-	idleProofs lru.BasicLRU[proofKey, *proof]
-	// activeResultCount counts the results of proofs, and idleResultCount those of idleProofs.
-	activeResultCount, idleResultCount int
-	head                               chainHead
-	actions                            Actions
+	// proofs holds those with a job or a running task, and activeResultCount counts their results.
+	proofs            map[proofKey]*proof
+	activeResultCount int
+	// idleProofs holds the others that have a result. Those that only keyless workers know are in unknownProofs
+	// instead, so that an invented one displaces no other.
+	idleProofs, unknownProofs proofCache
+	head                      chainHead
+	actions                   Actions
 }
 
 // Actions is work for the caller.
@@ -73,7 +67,7 @@ type Order struct {
 func New(layout fleet.Layout, model cost.Model) *Planner {
 	p := &Planner{
 		layout: layout, model: model, typicalSpeed: 1, fallback: fallback{clocks: map[protocol.Uint64]*epochClock{}},
-		proofs: map[proofKey]*proof{}, idleProofs: lru.NewBasicLRU[proofKey, *proof](retainedProofCount),
+		proofs: map[proofKey]*proof{}, idleProofs: newProofCache(), unknownProofs: newProofCache(),
 	}
 	p.local = p.AddWorker("local")
 	return p

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 const (
 	// overheadPercent is the share of its cost that a proof may spend on joins and on tasks that the planner cancels.
 	overheadPercent = 35
-	// maxRetainedResults is twice what the finest split yields. Only a faulty worker reaches it.
+	// maxRetainedResults is twice what the finest split yields. Only executors get the second half.
 	maxRetainedResults = 4 * fleet.MaxStepCount
 	// maxRunCount is the number of a proof's tasks from which the planner ignores those that keyless workers claim to
 	// run for other planners. Many steps of a plan take time in proportion to that number.
@@ -29,6 +30,8 @@ type proof struct {
 	runs []*run
 	// results are the workers' unchecked claims. A later job checks them against its own trace.
 	results []fleet.Result
+	// isKnown means that the proof has had a job, or the result of an executor.
+	isKnown bool
 	// hasKeylessResult means that a keyless worker has had a say in how the segment is divided.
 	hasKeylessResult bool
 	// executedEnd is the block index that finished passes have reached.
@@ -43,12 +46,10 @@ type proof struct {
 func (p *Planner) acquireProof(job fleet.Job, isFallback bool) *proof {
 	key := proofKey{job.RemoveSeal(), isFallback}
 	if p.proofs[key] == nil {
-		retained, isRetained := p.idleProofs.Peek(key)
-		if !isRetained {
+		retained := cmp.Or(p.idleProofs.takeProof(key), p.unknownProofs.takeProof(key))
+		if retained == nil {
 			retained = &proof{key: key}
 		}
-		p.idleProofs.Remove(key)
-		p.idleResultCount -= len(retained.results)
 		p.activeResultCount += len(retained.results)
 		p.proofs[key] = retained
 	}
@@ -63,13 +64,12 @@ func (p *Planner) releaseProof(f *proof) {
 	if len(f.results) == 0 && f.executedEnd == 0 {
 		return
 	}
-	p.idleResultCount += len(f.results)
 	p.activeResultCount -= len(f.results)
-	for p.idleProofs.Len() == retainedProofCount || p.idleResultCount > maxIdleResultCount {
-		_, oldest, _ := p.idleProofs.RemoveOldest()
-		p.idleResultCount -= len(oldest.results)
+	if f.isKnown {
+		p.idleProofs.addProof(f)
+	} else {
+		p.unknownProofs.addProof(f)
 	}
-	p.idleProofs.Add(f.key, f)
 }
 
 // getLeadingJob returns the most urgent job of a proof that has one.
@@ -86,7 +86,7 @@ func compareJobs(a, b *Job) int { return a.Rank.Compare(b.Rank) }
 func (p *Planner) retainResult(f *proof, w *Worker, result fleet.Result) {
 	if !w.IsExecutor() {
 		f.hasKeylessResult = true
-		if p.activeResultCount >= maxIdleResultCount {
+		if p.activeResultCount >= maxIdleResultCount || len(f.results) >= maxRetainedResults/2 {
 			return
 		}
 	}

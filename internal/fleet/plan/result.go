@@ -22,7 +22,7 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 	}
 	f := p.acquireProof(result.Job, result.IsFallback)
 	defer p.releaseProof(f)
-	f.changeTime = p.now
+	f.changeTime, f.isKnown = p.now, f.isKnown || w.IsExecutor()
 	switch {
 	case result.Err != nil || result.Kind == fleet.KindConfirm:
 	case result.Kind == fleet.KindExecute:

@@ -53,7 +53,7 @@ func (p *Planner) newRound() *round {
 		if !p.isHealthy(w) {
 			continue
 		}
-		r.slotCount += w.slotCount
+		r.slotCount += w.countUsableSlots()
 		if w.countFreeSlots() > 0 {
 			r.free = append(r.free, w)
 			r.freeCount += w.countFreeSlots()

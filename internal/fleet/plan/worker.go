@@ -86,6 +86,17 @@ func (w *Worker) IsExecutor() bool { return w.address == "" }
 
 func (w *Worker) countFreeSlots() int { return max(0, w.slotCount-len(w.runs)) }
 
+// countUsableSlots omits the slots that a keyless worker claims to use for other planners.
+func (w *Worker) countUsableSlots() int {
+	count := w.slotCount
+	for _, r := range w.runs {
+		if !r.IsOwn && !w.IsExecutor() && len(r.proof.jobs) == 0 {
+			count--
+		}
+	}
+	return max(0, count)
+}
+
 func (w *Worker) isSilent(now time.Time) bool { return now.Sub(w.reportTime) >= stallTimeout }
 
 func (w *Worker) isLiar(now time.Time) bool {
