@@ -100,7 +100,8 @@ func TestRandomReportsDelayNoEpochBeyondItsBound(t *testing.T) {
 		maxSize, maxDelay := 1+random.IntN(20), 1+random.IntN(5000)
 		newResult := func() fleet.Result {
 			start := random.IntN(stepCount)
-			result := newLeafResult(jobs[random.IntN(len(jobs))].Job, start, min(stepCount, start+1+random.IntN(maxSize)))
+			job := jobs[random.IntN(len(jobs))].Job
+			result := newLeafResult(job, start, min(stepCount, start+1+random.IntN(maxSize)))
 			result.Kind = fleet.Kind(random.IntN(int(fleet.KindConfirm) + 1))
 			result.IsOwn, result.IsFallback = random.IntN(2) == 0, random.IntN(8) == 0
 			result.Part.PostRoot[31] = byte(random.IntN(8) / 7)

@@ -44,10 +44,7 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 				p.penalizeFailure(w, j.Rank)
 			}
 		case result.Kind != fleet.KindExecute:
-			isAccepted := p.agreesWithTrace(j, result.Part)
-			if w.IsExecutor() || !p.cutsExecutorRun(j, result.Range) {
-				p.acceptResult(j, result)
-			}
+			isAccepted := p.observePart(w, j, result)
 			if isOrdered {
 				p.rateWorker(w, j, result.Kind, isAccepted)
 			}
@@ -56,6 +53,14 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 			}
 		}
 	}
+}
+
+// observePart reports whether the result of a leaf, a join or a wrap is correct, even if the job does not use it.
+func (p *Planner) observePart(w *Worker, j *Job, result fleet.Result) bool {
+	if w.IsExecutor() || !p.cutsExecutorRun(j, result.Range) {
+		p.acceptResult(j, result)
+	}
+	return p.agreesWithTrace(j, result.Part)
 }
 
 // cutsExecutorRun reports whether a part for blocks would make an executor's task useless without replacing all of it.
