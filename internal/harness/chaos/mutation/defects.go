@@ -90,7 +90,7 @@ var defects = []defect{
 		{"internal/fleet/plan/job.go", "j.PostRoot, j.Err = j.trace[len(j.trace)-1].Root, nil",
 			"j.PostRoot, j.Err = cmp.Or(j.PostRoot, j.trace[len(j.trace)-1].Root), nil"},
 		{"internal/fleet/plan/job.go", "import (", `$0 "cmp";`},
-		{"internal/fleet/plan/result.go", "isAccepted := p.agreesWithTrace(j, result.Part)",
+		{"internal/fleet/plan/result.go", "isAccepted := p.observePart(w, j, result)",
 			"$0; if result.End == p.layout.BlockCount && !isAccepted { j.PostRoot = result.Part.PostRoot }"},
 	}},
 	{"voters-sign-unchecked", "stolen_host", faultyhost.PromiseComputedRoot, []substitution{
