@@ -100,3 +100,7 @@ The first took 573 s, and 2 of its 218 jobs failed:
   catch-up, and the stressed copy passed 317 of 317 runs. At that failure rate the count alone proves little; the stall's message does.
 
 After those two fixes, five runs in a row passed all 218 jobs: the first three in 537, 514 and 519 s, and all in 513-537 s. The replay had predicted 530 s.
+
+With the fleet, automatic payment and the finalizer there are 237 jobs, whose reservations fill 32 cores for 611 s. The first complete run took
+780 s beside some other work, and failed two jobs, both in every repetition. The source check of a planted defect named a line that had been
+edited, and the installer's test of a second deployment installed the first one again, after its helper had been changed.

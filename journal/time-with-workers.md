@@ -65,8 +65,47 @@ The rows with P = 200 s and with 1,000 real slots have not been run.
 
 ## 1,000 worker processes on one machine
 
-`scripts/fleet-targets.sh` on a VM with 32 cores, of which the hypervisor withheld 5-10 while all workers ran. The workers do each task's
+`scripts/fleet-targets.sh` on a VM with 32 cores, of which the hypervisor withheld 1-13 while all workers ran. The workers do each task's
 real work and then **sleep**, so these runs measure the scheduler alone.
+
+The executors have one slot each. The figures of 869c424 are single earlier runs with mock executors, not alternating ones.
+
+| Row | 869c424 | Target | 42c6185 to 260d06a | 9a9428d, two runs | 84714cc, three runs |
+|---|---|---|---|---|---|
+| 100 new workers, start to the last one's first task | over an hour | 3 s | 0.64 s | 0.72; 0.66 s | |
+| 1,000 attackers, from the first wrong proposal; limit 19.9 s | 174 s | 25 s | 23.4 s | 22.1; 22.3 s | 22.7; 22.4; 23.1 s |
+| validity backlog; limit 30.0 s | 4 epochs after 560 s | 38 s | 37.97 s | **38.5; 38.3 s** | 36.6; **38.2**; 36.8 s |
+| its scheduler's cores | | 2 | not valid | 1.75; 1.84 | 1.94; 1.92; **2.01** |
+| its scheduler's memory | | 512 MB | 397 MB | 411; 427 MB | 394; 413; 396 MB |
+| one attacker in that backlog, from its proposal | 108-306 s | 6 s | 4.8 s | **9.1; 8.6**; 4.2 s | 4.4; 3.4; 3.6 s |
+| one worker 50 times slower; two 5 times slower: the added time | 140 s; 80 s | 2 s | 0; 0 s | 0.0; 0.5 s in both | |
+| 30% replaced every 20 s: times the limit | 1.6-1.9 | 1.25 | 1.19 | 1.17; 1.19 | |
+| the scheduler is killed: the added time | | 2 s | void | 1.0; 1.3 s | |
+| the only prover is killed | 15 s | 2 s | void | **3.0**; 0.1 s | |
+| a tenth of the workers lies: times the time without | | 1.3 | 1.11 | 1.14; 1.13 | |
+| three provers: further proofs | 31% | 2% | 0 | 0; 0 | |
+
+The last five rows ran beside each other. The 3.0 s after the prover's restart is undiagnosed, and eight cores were withheld in that run.
+Two runs of the backlog at 6e7c8e5 took **72.5 s and 44.7 s** on a VM of which 13 and 9 cores were withheld, with the rest nearly full.
+A run of the attacked backlog there was stopped unfinished after about a minute. So a starved fleet still loses more than its share.
+
+The backlog's time table at 84714cc, for 243,681 s of modelled CPU time against a limit of 240,000 s:
+
+| | |
+|---|---|
+| passes, leaves and joins finish | 5 / 25 / 34 s, 29 / 34 / 35 s and 34 / 35 / 36 s |
+| roots arrive | 25 / 35 / 37 s |
+| machines finish | 35 / 36 / 37 s |
+| slots until 90% | 85% computing, 15% idle |
+| why the last was last | 2.3 s until its job and trace arrived, 31.0 s for a slot, 2.9 s in its tasks and 0.5 s between them |
+
+The idle time is at the start, where the executor reads 200 epochs' traces from three nodes and 8,000 tasks fetch their data, all on the
+same cores as the workers. Half of the passes had ended only after 4.7 s. Most of the scheduler's CPU time is gRPC's reads and Go's wake-ups
+for 1,000 connections, and planning took a tenth of it in the one profile. An executor that only stands by uses 0.9 cores.
+
+**Long plans.** In the attacked backlog, 150 epochs resolve together and 3,000 jobs get 8,000 free slots. The disputed proof's joins then
+started at intervals of 0.5 s, each after a plan that had filled thousands of slots. 84714cc ends a plan after 512 orders, which gave the last
+column. The runs before it also had more cores withheld (10-11 in the two slow ones, against 3-8), so its own gain is uncertain.
 
 ### The validity backlog failed five times
 
