@@ -79,7 +79,7 @@ waiting roots was rejected, because dead relayers would then stop all payments.
 The bridge's reader proves a list complete up to one root, from a cursor at an earlier root. The finalizer has only the newest root's
 state, and can be a year behind. A page's last block then has no proof, and a lying node could move a stored cursor past withdrawals for
 good. So the count is what matters: logs below it are skipped, and after a gap the cursor's block moves back twice as far each time.
-Only a start after block 0 trusts the majority of the nodes.
+Only a start after block 0 trusts the majority of the nodes. A [review](finalizer-review.md) found two bugs here.
 
 ## Measurements
 
@@ -110,7 +110,7 @@ blocks from a root to its payment was set before the first run.
 | 2 | 127 | 31 | 5 | 2 | 0 |
 | 3 | 128 | 31 | 5 | 2 | 0 |
 
-No build with a known defect has been run against the new checks.
+A later review ran a build with four known defects, and [each was reported](fault-testing.md#changes-since-the-fourth-release).
 
 The earlier workload is unchanged, and stays with `l1 finalize` because it is below `min_value`. The run's builder took each transaction's
 gas limit as used. The finalizers' unused gas would have left its full blocks a quarter empty, so it now fills that gas.

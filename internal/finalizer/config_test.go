@@ -80,3 +80,17 @@ func TestLowerMinimumValuePaysWhatWasSkipped(t *testing.T) {
 	}))
 	require.Zero(t, f.countProofs(early[0]))
 }
+
+func TestEarlyFirstBlockPaysOnlyWhatThePortalHasNotPaid(t *testing.T) {
+	f := startFixture(t, createBatcher)
+	paid := f.addPayments(2)
+	f.relayEpoch()
+	f.runUntilPaid(paid, f.newFinalizer(f.keys[0]))
+	instance := f.newFinalizer(f.keys[1], func(c *finalizer.Config) { c.FirstL2Block = 1 })
+	f.runBlocks(3, instance)
+	require.Zero(t, f.getNonce(f.keys[1]))
+
+	unpaid := f.addPayments(1)
+	f.relayEpoch()
+	f.runUntilPaid(slices.Concat(unpaid, paid), instance)
+}

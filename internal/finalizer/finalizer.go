@@ -42,8 +42,8 @@ type rollupSource interface {
 		ctx context.Context, earlierBlock, block protocol.Uint64, outputRoot protocol.Hash,
 	) (opstack.WithdrawalCursor, error)
 	ListWithdrawalPage(
-		ctx context.Context, from opstack.WithdrawalCursor, block protocol.Uint64, outputRoot protocol.Hash,
-	) ([]opstack.IncludedWithdrawal, opstack.WithdrawalCursor, error)
+		ctx context.Context, from opstack.PageCursor, block protocol.Uint64, outputRoot protocol.Hash,
+	) ([]opstack.IncludedWithdrawal, opstack.PageCursor, error)
 	proofSource
 }
 
@@ -63,7 +63,7 @@ type finalizer struct {
 	saveTime time.Time
 	queue    queue
 	// cursor follows the last withdrawal that queue has received, or is nil.
-	cursor   *opstack.WithdrawalCursor
+	cursor   *opstack.PageCursor
 	spending spending
 
 	// The remaining fields describe the state after queue.head.
@@ -142,7 +142,7 @@ func newFinalizer(
 			Logger: runtime.Logger,
 		},
 	}
-	f.lister = &lister{rollup: rollup, selection: selected, metrics: f.metrics}
+	f.lister = &lister{rollup: rollup, selection: selected, metrics: f.metrics, searchBlock: selected.FirstBlock - 1}
 	f.loadProgress()
 	return f, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/finalizer"
+	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
@@ -315,16 +316,8 @@ func TestUserWhoHasProvenAWithdrawalGetsTimeToFinalizeIt(t *testing.T) {
 }
 
 func TestDailyFeeLimitHoldsAcrossRestartsUntilTheNextDay(t *testing.T) {
-	f := startFixture(t, createBatcher)
-	f.advanceTime(secondsPerDay - f.getHead().Time%secondsPerDay)
-	withdrawals := f.addPayments(40)
-	f.relayEpoch()
-	fees, err := f.Client.SuggestFees(f.ctx, f.getHead())
-	require.NoError(t, err)
-	for f.getHead().BaseFee.Int64() > fees.Tip.Int64()/10 {
-		f.chain.IncludePending()
-	}
-	limit := l1.ToAmount(new(big.Int).Mul(fees.Tip, big.NewInt(15_000_000))) // The backlog needs twice that gas.
+	f, withdrawals, limit := startFeeLimitFixture(t)
+	var err error
 	directory := t.TempDir()
 	var instance *finalizer.Finalizer
 	for blockCount := 0; err == nil; blockCount++ {
@@ -346,6 +339,53 @@ func TestDailyFeeLimitHoldsAcrossRestartsUntilTheNextDay(t *testing.T) {
 	_ = f.runRounds(instance) // The new day's limit does not cover the whole plan either.
 	f.chain.IncludePending()
 	require.Greater(t, f.getNonce(f.keys[0]), nonce)
+}
+
+// startFeeLimitFixture returns a backlog that needs about twice the limit, on a day that has just begun.
+func startFeeLimitFixture(t *testing.T) (f *fixture, withdrawals []opstack.Withdrawal, limit protocol.Amount) {
+	f = startFixture(t, createBatcher)
+	f.advanceTime(secondsPerDay - f.getHead().Time%secondsPerDay)
+	withdrawals = f.addPayments(40)
+	f.relayEpoch()
+	fees, err := f.Client.SuggestFees(f.ctx, f.getHead())
+	require.NoError(t, err)
+	for f.getHead().BaseFee.Int64() > fees.Tip.Int64()/10 {
+		f.chain.IncludePending()
+	}
+	return f, withdrawals, l1.ToAmount(new(big.Int).Mul(fees.Tip, big.NewInt(15_000_000)))
+}
+
+// runUntilFeeLimit runs a finalizer with an empty data directory, and returns all that its key has spent.
+func (f *fixture) runUntilFeeLimit(limit protocol.Amount, afterBlock func(index int)) protocol.Amount {
+	instance := f.newFinalizer(f.keys[0], func(c *finalizer.Config) { c.DailyFeeLimit = config.Amount(limit) })
+	var err error
+	for index := range 12 {
+		err = f.runRounds(instance)
+		f.chain.IncludePending()
+		afterBlock(index)
+	}
+	require.ErrorContains(f.t, err, "daily_fee_limit")
+	return l1test.Ether.Sub(f.chain.GetBalance(f.keys[0].Address()))
+}
+
+func TestDailyFeeLimitHoldsAcrossAReorganization(t *testing.T) {
+	f, _, limit := startFeeLimitFixture(t)
+	start := f.getHead().Number.Uint64()
+	spent := f.runUntilFeeLimit(limit, func(index int) {
+		if index == 1 {
+			require.NoError(t, f.chain.RewindToBlock(f.ctx, start))
+		}
+	})
+	require.False(t, spent.IsZero())
+	require.LessOrEqual(t, spent.Cmp(limit), 0, "spent %s of %s", spent, limit)
+}
+
+// Known issue finalizer-fees.
+func TestDailyFeeLimitHoldsAfterTheLossOfTheDataDirectory(t *testing.T) {
+	f, _, limit := startFeeLimitFixture(t)
+	require.LessOrEqual(t, f.runUntilFeeLimit(limit, func(int) {}).Cmp(limit), 0)
+	spent := f.runUntilFeeLimit(limit, func(int) {})
+	knownissue.ExpectFailure(t, spent.Cmp(limit) > 0, "a finalizer without its data directory spends the limit again")
 }
 
 func TestFinalizerIsNotReadyWithoutFundsOrProgress(t *testing.T) {

@@ -160,13 +160,13 @@ func (f *fixture) FindCursorInLogs(
 }
 
 func (f *fixture) ListWithdrawalPage(
-	ctx context.Context, from opstack.WithdrawalCursor, block protocol.Uint64, root protocol.Hash,
-) ([]opstack.IncludedWithdrawal, opstack.WithdrawalCursor, error) {
+	ctx context.Context, from opstack.PageCursor, block protocol.Uint64, root protocol.Hash,
+) ([]opstack.IncludedWithdrawal, opstack.PageCursor, error) {
 	if f.isRollupDown.Load() {
 		return nil, from, opstack.ErrUnknown
 	}
 	end, err := f.FindCursorInLogs(ctx, block, block, root)
-	return slices.Clone(f.withdrawals[from.Count:end.Count]), end, err
+	return slices.Clone(f.withdrawals[from.Count:end.Count]), opstack.PageCursor{WithdrawalCursor: end}, err
 }
 
 func (f *fixture) BuildProof(_ context.Context, hash protocol.Hash, block protocol.Uint64) (opstack.Proof, error) {

@@ -8,6 +8,7 @@ import (
 
 	"arbiter/internal/l1"
 	"arbiter/internal/opstack"
+	"arbiter/protocol"
 )
 
 // maxInboxSize is the number of withdrawals from which the lister waits for them to be taken.
@@ -19,13 +20,15 @@ type lister struct {
 	rollup    rollupSource
 	selection selection
 	metrics   *metrics
+	// searchBlock is where the search for the first cursor continues. Only listPages uses it.
+	searchBlock protocol.Uint64
 
 	mutex sync.Mutex
 	game  l1.Game
 	// inbox has the selected withdrawals before cursor that takeWithdrawals has not returned yet.
 	inbox []opstack.IncludedWithdrawal
 	// cursor is nil until the position of selection.FirstBlock is known.
-	cursor *opstack.WithdrawalCursor
+	cursor *opstack.PageCursor
 }
 
 func (l *lister) setGame(game l1.Game) {
@@ -35,7 +38,7 @@ func (l *lister) setGame(game l1.Game) {
 }
 
 // takeWithdrawals returns the new withdrawals, and the position after all that it has returned.
-func (l *lister) takeWithdrawals() ([]opstack.IncludedWithdrawal, *opstack.WithdrawalCursor) {
+func (l *lister) takeWithdrawals() ([]opstack.IncludedWithdrawal, *opstack.PageCursor) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	withdrawals := l.inbox
@@ -54,18 +57,19 @@ func (l *lister) listPages(ctx context.Context) error {
 			return nil
 		}
 		if err := l.listPage(ctx, game, cursor); err != nil {
-			return fmt.Errorf("list the withdrawals up to L2 block %d: %w", game.L2BlockNumber, err)
+			return fmt.Errorf("list the withdrawals from first_l2_block %d to L2 block %d: %w",
+				l.selection.FirstBlock, game.L2BlockNumber, err)
 		}
 	}
 }
 
-func (l *lister) listPage(ctx context.Context, game l1.Game, cursor *opstack.WithdrawalCursor) error {
+func (l *lister) listPage(ctx context.Context, game l1.Game, cursor *opstack.PageCursor) error {
 	if cursor == nil {
-		start, err := l.rollup.FindCursorInLogs(ctx, l.selection.FirstBlock-1, game.L2BlockNumber, game.Root)
-		if err != nil {
+		start, err := l.rollup.FindCursorInLogs(ctx, l.searchBlock, game.L2BlockNumber, game.Root)
+		if l.searchBlock = start.Block; err != nil {
 			return err
 		}
-		cursor = &start
+		cursor = &opstack.PageCursor{WithdrawalCursor: start}
 	}
 	page, next, err := l.rollup.ListWithdrawalPage(ctx, *cursor, game.L2BlockNumber, game.Root)
 	totalCount := len(page)

@@ -15,7 +15,7 @@ type progress struct {
 	Selection selection
 	// Withdrawals are the selected ones before Cursor that L1's finalized block may not have paid.
 	Withdrawals []opstack.IncludedWithdrawal
-	Cursor      *opstack.WithdrawalCursor
+	Cursor      *opstack.PageCursor
 	Spending    spending
 }
 

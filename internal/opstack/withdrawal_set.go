@@ -145,6 +145,13 @@ func (c *Client) ListWithdrawals(
 func (s *WithdrawalSet) VisitUnverified(
 	ctx context.Context, from WithdrawalCursor, visit func([]IncludedWithdrawal) error,
 ) error {
+	return s.visitPages(ctx, &from, visit)
+}
+
+// visitPages is VisitUnverified, and advances from past each page that visit has accepted.
+func (s *WithdrawalSet) visitPages(
+	ctx context.Context, from *WithdrawalCursor, visit func([]IncludedWithdrawal) error,
+) error {
 	var blockCount protocol.Uint64
 	if from.Count < s.End.Count {
 		distance := s.End.Block - min(from.Block, s.End.Block)
@@ -155,7 +162,7 @@ func (s *WithdrawalSet) VisitUnverified(
 			return s.recordFailure(fmt.Errorf("%w: those up to block %d have %d withdrawals, expected %d",
 				errLogsIncomplete, s.End.Block, from.Count, s.End.Count))
 		}
-		start, lastBlock := from, min(from.Block+min(max(blockCount, 1), maxLogBlockCount), s.End.Block)
+		start, lastBlock := *from, min(from.Block+min(max(blockCount, 1), maxLogBlockCount), s.End.Block)
 		page, err := queryNodesFrom(ctx, s.client, &s.preferredIndex,
 			func(ctx context.Context, node *Node) (logPage, error) { return s.readLogs(ctx, node, start, lastBlock) })
 		if err != nil {
@@ -166,7 +173,7 @@ func (s *WithdrawalSet) VisitUnverified(
 		}
 		count := protocol.Uint64(len(page.withdrawals))
 		blockCount = (page.lastBlock - from.Block) * expectedLogCount / max(count, expectedLogCount/2)
-		from = WithdrawalCursor{Block: page.lastBlock, Count: from.Count + count}
+		*from = WithdrawalCursor{Block: page.lastBlock, Count: from.Count + count}
 	}
 	return nil
 }

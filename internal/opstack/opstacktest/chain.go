@@ -54,6 +54,8 @@ type Node struct {
 	Chain *Chain
 	// ChangeLogs, if set, replaces each result of eth_getLogs. It must not modify the logs themselves.
 	ChangeLogs func([]*types.Log) []*types.Log
+	// CheckLogRequest, if set, can fail each call of eth_getLogs.
+	CheckLogRequest func() error
 	// FirstStateBlock is the first block whose state is not pruned.
 	FirstStateBlock protocol.Uint64
 }
@@ -74,6 +76,11 @@ func (ethAPI) GetBlockByNumber(protocol.Uint64, bool) struct{} { return struct{}
 
 // GetLogs ignores the address and the topics of filter.
 func (a ethAPI) GetLogs(filter struct{ FromBlock, ToBlock hexutil.Uint64 }) (logs []*types.Log, err error) {
+	if check := a.node.CheckLogRequest; check != nil {
+		if err := check(); err != nil {
+			return nil, err
+		}
+	}
 	a.node.Chain.mutex.Lock()
 	defer a.node.Chain.mutex.Unlock()
 	for _, log := range a.node.Chain.logs {
