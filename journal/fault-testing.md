@@ -284,3 +284,64 @@ These ran on one 32-core VM, with 6 pinned cores a seed, or 10 under the combine
 
 The combined series was meant to have both fixes, but was started with the earlier build by mistake. That build also had the cost loop
 in C. No series has run with b602e0a or with the check of the WAL.
+
+## Changes since the fourth release
+
+A model that had changed none of these tests compared 788505b with 058eb42.
+
+### Orphaned attackers in the count of jobs
+
+**Justified, but too wide, and now narrower.** The promise counts identities, and an orphaned attacker is one. But the allowance took any
+orphaned backer of the process's whole life. A prover that had reported its jobs for an early revocation as lost, and was killed in a later
+dispute, got credit for both. Now only epochs count that the process had not yet seen resolved one sample before its last. The new case
+of the unit test has 2 attackers, where the former rule counted 3. Seed 1 passes with `stolen_keys` and `prover_crash`.
+
+### The L1 builder and the finalizers' checks
+
+**As strict as before.** The builder returns 3.8 million gas for each batch, which no step of this workload uses. Without that, full blocks
+would be emptier than before the finalizers existed. The relayers' limits are unchanged. A duplicate batch still leaves its planned gas
+unfilled, at most a tenth of a block.
+
+One build had four defects, and seed 1 reported each, with blocks of 1 s:
+
+| defect | report |
+|---|---|
+| the contract skips its check of the payment | 16 withdrawals finalized although their target rejects them |
+| half of the dust is selected | 8 withdrawals below `min_value` proven, and the portal's balance is wrong |
+| `gas_per_block` is ignored | 20,807,870 gas in a block, against 6,000,000 |
+| the finalizer sends only in every 16th block | 39 blocks to a payment, against 12 |
+
+A payment that no batch had made counted as a delay of 0. It is now a violation.
+
+### Removed and changed tests
+
+| removed test | verdict |
+|---|---|
+| `TestAbandonedJobContinuesUntilItsTimeoutOrItsWithdrawal`, `TestCheckIsWithdrawnToo` | Replaced by the timeout's test, and by two tests of sessions that cover both orders and both purposes |
+| `TestJobEndsWithACallThatStatesNoPurpose`, `TestOnlyAPeerThatAnswersUnreadyIsPingedSooner`, `TestTransfersBackOffIfEachLeaderIsSlow`, `TestOnlyTheScheduleWithdrawsAJobAndAPromotionDoesNot`, `TestPrefetchReturnsToTheFirstNode` | Renamed, with the same or more assertions |
+| `TestEachOfSeveralStalledLeadersHandsOverInTime`, `TestBackoffEndsUnderAFastLeader` | Replaced with tighter times: 650 ms instead of 1 s, and four leaders with 2 s each |
+| `TestJobsWithASealPreemptThoseBeforeItAndThoseTheirBackups` | The same for today's three classes |
+| `TestWrongCacheIsReplacedBeforeAnyJob`, `TestOneHonestNodeOutweighsAWrongCacheAndAWrongNode` | The execution in advance is gone, as the changelog says. Three tests cover a wrong node and a wrong cache |
+| `TestPrefetchWaitsOnlyForANodeThatIsAboutToCatchUp` | Its subject is gone |
+| `TestPrefetchRejectsALedgerWithAPartialAccount` | Its replacement had only a wrong whole account. **The partial one is restored** |
+
+- **"Loss just before the seal"** had become a loss in mid-epoch. The manual of 869c424 promised that "losing a host costs no further proof",
+  though `promises.md` did not. With `peers`, which `init --upgrade` writes, that still holds. **The case is restored** for executors with
+  peers, at its old limit. Without peers it does not hold, and the changelog now states that effect beside the upgrade step.
+- `TestSealAndRootsNeedTheSameMajority` accepted any error. **It now accepts only a contradiction or a missing majority.**
+- The expected failures of KD30, KD40 and KD42 became regression tests. What remains of KD42 has no expected failure.
+- Several end-to-end tests of the bridge now set `wait_for_claims`, and two of L1 set `--finalizers 0`, which keeps their subject. Kills during
+  automatic payment are left to the fault runs and the bridge's unit tests.
+
+### The checker's limits
+
+**No limit changed.** The additions only add violations, except that the model expects `outcome_unknown` for a rejection that is not final,
+as rule version 5 says.
+
+- **Time credit.** Arbiter time still may not outrun real time, or gain over 1 s in an outage. The sum of the elections' credits is not in
+  the history, so only unit tests check its limit of 1 s. The manual now says so.
+- **Slow members** record no degraded period, so `resumption` applies in full. The time until a healthy member leads is only logged. CI's
+  seed does not draw these faults.
+- **Automatic payment.** Each withdrawal's final balance is still checked on each bridge, but only half are claimed, and a claim can lose
+  the race. The new promise `hold` had no planted defect, and now has `automatic-payment-skips-hold`. Seed 1 catches it, and still
+  catches `bridge-pays-twice`.

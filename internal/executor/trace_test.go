@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -81,7 +82,7 @@ func TestSealAndRootsNeedTheSameMajority(t *testing.T) {
 		unforked := startNode(2, rollupproxy.Faults{})
 		f.config.RollupURLs[1] = startRouter(t, "rollup_getEpochs", unforked, startNode(2, fork))
 		_, err = f.openTraceReader(t).readOneTrace(t, f.newJob(1))
-		require.Error(t, err)
+		require.True(t, errors.Is(err, errContradicted) || errors.Is(err, opstack.ErrNoMajority), "%v", err)
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // storingExecutor adds the stored results of a real executor to a fakeExecutor.
 type storingExecutor struct {
 	*fakeExecutor
-	// instanceIDs maps each proved segment to the Info.InstanceID under which it was proved.
-	instanceIDs sync.Map
+	// instanceIDs maps each proved segment to the Info.InstanceID under which it was proved. Peers share it.
+	instanceIDs *sync.Map
 }
 
 func (e *storingExecutor) ProveWithOptions(
@@ -34,6 +34,20 @@ func (e *storingExecutor) ProveWithOptions(
 	return receipt, err
 }
 
+func (f *poolFixture) addStoringExecutors(hasPeers bool) {
+	f.info.InstanceID = 1
+	instanceIDs := new(sync.Map)
+	for index := range int64(3) {
+		if hasPeers {
+			f.info.Fleet = executor.FleetInfo{SlotCount: 3, StartUnixMs: 1 + index}
+		} else {
+			instanceIDs = new(sync.Map)
+		}
+		added := f.addExecutor(1)
+		added.service = &storingExecutor{fakeExecutor: added, instanceIDs: instanceIDs}
+	}
+}
+
 // Three executors have one slot each, and an epoch takes an hour.
 func TestPipelineEndsOneProvingTimeAfterTheSeal(t *testing.T) {
 	restart := func(e *fakeExecutor) {
@@ -41,22 +55,21 @@ func TestPipelineEndsOneProvingTimeAfterTheSeal(t *testing.T) {
 		info.InstanceID++
 		e.info.Store(&info)
 	}
+	lose := func(e *fakeExecutor) { e.info.Store(nil) }
 	for name, test := range map[string]struct {
 		faultSegment int
 		inject       func(*fakeExecutor)
+		hasPeers     bool
 	}{
-		"no fault":             {0, func(*fakeExecutor) {}},
-		"loss in the epoch":    {segmentCount / 2, func(e *fakeExecutor) { e.info.Store(nil) }},
-		"restart in the epoch": {segmentCount / 2, restart},
+		"no fault":                  {0, func(*fakeExecutor) {}, false},
+		"loss just before the seal": {segmentCount - 1, lose, true},
+		"loss in the epoch":         {segmentCount / 2, lose, false},
+		"restart in the epoch":      {segmentCount / 2, restart, false},
 	} {
 		for faultyIndex := range 3 {
 			clocktest.RunTest(t, func(t *testing.T) {
 				f := newPoolFixture(t)
-				f.info.InstanceID = 1
-				for range 3 {
-					added := f.addExecutor(1)
-					added.service = &storingExecutor{fakeExecutor: added}
-				}
+				f.addStoringExecutors(test.hasPeers)
 				f.startPool(t)
 				var segments []finalSegment
 				for index, receipt := range f.receipts {

@@ -145,20 +145,22 @@ func requireWitnessWithin(ctx context.Context, t *testing.T, source *Source, lim
 var threeSegments = chain.Availability{HeadBlock: 3, WitnessSize: 86 << 20}
 
 func TestWrongLedgerIsReplacedFromAnotherNode(t *testing.T) {
-	openShortLedger := func(request *http.Request) io.Reader {
-		if strings.HasPrefix(request.URL.Path, "/v2/ledgers/") {
-			return strings.NewReader(strings.Repeat("1", chain.AccountSize))
+	for _, size := range []int{1, chain.AccountSize} { // A partial account, and a wrong one.
+		openWrongLedger := func(request *http.Request) io.Reader {
+			if strings.HasPrefix(request.URL.Path, "/v2/ledgers/") {
+				return strings.NewReader(strings.Repeat("1", size))
+			}
+			return openCorrectBody(request)
 		}
-		return openCorrectBody(request)
+		nodes := fakeNodes{
+			{threeSegments, openWrongLedger}, {threeSegments, openWrongLedger}, {threeSegments, openCorrectBody},
+		}
+		simulateSource(t, nodes, func(ctx context.Context, t *testing.T, source *Source) {
+			time.Sleep(time.Second)
+			require.Equal(t, 3, source.CountCachedSegments())
+			requireWitnessWithin(ctx, t, source, 0)
+		})
 	}
-	nodes := fakeNodes{
-		{threeSegments, openShortLedger}, {threeSegments, openShortLedger}, {threeSegments, openCorrectBody},
-	}
-	simulateSource(t, nodes, func(ctx context.Context, t *testing.T, source *Source) {
-		time.Sleep(time.Second)
-		require.Equal(t, 3, source.CountCachedSegments())
-		requireWitnessWithin(ctx, t, source, 0)
-	})
 }
 
 func TestOneNodeWithAMatchingManifestDoesNotSpoilTheCache(t *testing.T) {

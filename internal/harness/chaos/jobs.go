@@ -27,6 +27,9 @@ type proverRun struct {
 	startedCount, lostCount int
 	// openCount counts the attackers that the process still knew. It is 0 for one that has seen every dispute end.
 	openCount int
+	// resolvedEpoch is the process's own view. closedEpoch is that of its previous sample, so lostCount includes every
+	// job that a revocation has wasted up to that epoch.
+	resolvedEpoch, closedEpoch protocol.Uint64
 }
 
 // sampleProvers reads the counters of each prover that needs no validity proof. stop returns them by process ID.
@@ -79,6 +82,7 @@ func readProverRun(ctx context.Context, process *devnet.Process, run proverRun) 
 	run.openCount = sumMetrics("prover_attackers")
 	run.lostCount = sumMetrics("prover_lost_jobs", `prover_failures_total{action="job"}`)
 	run.lastEpoch = max(run.lastEpoch, protocol.Uint64(sumMetrics("agent_sealed_epoch")))
+	run.closedEpoch, run.resolvedEpoch = run.resolvedEpoch, protocol.Uint64(sumMetrics("agent_resolved_epoch"))
 	return run, failures
 }
 
@@ -106,7 +110,8 @@ func (i *injector) checkJobCounts(runs map[int]proverRun) {
 // countAttackers includes one more epoch on each side, because attackWithBranch can be convicted in either of two.
 //
 // A revocation orphans wrong claims and eliminates nobody. A running prover counts its jobs against them as lost, but
-// one that has ended cannot. So their backers count too, up to the number of attackers that the process left open.
+// one that has ended cannot. So their backers count too, but only in the epochs that the process left open, and up to
+// the number of attackers that it knew there.
 func (r proverRun) countAttackers(eliminations []protocol.Elimination, orphaned []protocol.Event) int {
 	counted := map[protocol.Address]bool{}
 	eliminatedCount := 0
@@ -118,7 +123,8 @@ func (r proverRun) countAttackers(eliminations []protocol.Elimination, orphaned 
 	}
 	orphanedCount := 0
 	for _, proposal := range orphaned {
-		if proposal.Epoch >= r.firstEpoch && proposal.Epoch <= r.lastEpoch && !counted[proposal.Account] {
+		isOpen := proposal.Epoch >= max(r.firstEpoch, r.closedEpoch+1) && proposal.Epoch <= r.lastEpoch
+		if isOpen && !counted[proposal.Account] {
 			counted[proposal.Account] = true
 			orphanedCount++
 		}

@@ -36,4 +36,7 @@ func TestOrphanedAttackersCountOnlyForAProverThatLeftThemOpen(t *testing.T) {
 		run := proverRun{firstEpoch: 1, lastEpoch: 4, openCount: openCount}
 		require.Equal(t, expected, run.countAttackers(eliminations, claims.listProposals(&chain)), openCount)
 	}
+	run := proverRun{firstEpoch: 1, lastEpoch: 4, openCount: 9, closedEpoch: 3}
+	require.Equal(t, 2, run.countAttackers(eliminations, claims.listProposals(&chain)),
+		"the jobs against the attacker of epoch 3 count as lost already")
 }

@@ -132,7 +132,11 @@ func (r *run) checkChain(ctx context.Context) error {
 		report.addRootDelay(epoch, r.resolutionHeads[epoch], inclusion, r.outages)
 	}
 	for _, entry := range r.automatic.payable {
-		delay := countWorkingBlocks(history.inclusionBlocks[entry.epoch], history.paymentBlocks[entry.hash], r.outages)
+		paymentBlock, isPaid := history.paymentBlocks[entry.hash]
+		if !isPaid {
+			report.addViolation("no batch of a finalizer has paid withdrawal %s", entry.hash)
+		}
+		delay := countWorkingBlocks(history.inclusionBlocks[entry.epoch], paymentBlock, r.outages)
 		report.MaxPaymentBlocks = max(report.MaxPaymentBlocks, delay)
 	}
 	checkLimit(report, "maxPaymentBlocks", report.MaxPaymentBlocks, maxPaymentBlocks)

@@ -80,6 +80,10 @@ var defects = []defect{
 			if refusal != nil { refusal = f.store.updateState(pay) }
 			$0`},
 	}},
+	{"automatic-payment-skips-hold", "bridge_wiped", history.PromiseHold, []substitution{
+		{"internal/bridge/automatic.go", "case f.clock.ComputeHoldLeft(root.HoldStart, f.hold) > 0:", "case false:"},
+		{"internal/bridge/automatic.go", "case epoch > recorded.ClearedEpoch:", "case epoch == 0:"},
+	}},
 	{"rollup-acknowledges-early", "sequencer_loss", history.PromiseRollupDurability, []substitution{
 		// The node acknowledges a transaction while it is still submitting it.
 		{"internal/rollup/submit.go", "rejection = a.offerSequence(ctx, sequence)",
