@@ -38,7 +38,7 @@ for all nodes was rejected: it lets a faulty first node be that much slower. Tes
 
 ## Found by reading, and left as known issues
 
-- **finalizer-queue.** Failing withdrawals never leave the finalizer's queue of 100,000.
+- **finalizer-load.** Failing withdrawals never leave the finalizer's queue of 100,000.
 - **finalizer-fees.** `min_value` costs an attacker nothing, because the value returns. A target that uses 3,000,000 gas and succeeds
   costs 0.03 ETH at the default fee cap, so about 33 such withdrawals use up a day's default limit.
 - **slow-logs.** The preferred rollup node can refuse every range of more than one block, and answer each block just before the hedge.
