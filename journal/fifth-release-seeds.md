@@ -17,3 +17,20 @@ newest game, a deposit on an L1 node with expired history, and a leader with slo
 KD54, KJ62 and a restore that undoes an elimination, as at 869c424.
 
 No seed has run under the combined attack since the redesign.
+
+## After the review of catching up
+
+Each seed ran once, on six cores of a shared machine, with its files in memory. All passed. The first two precede the fixes of
+[catch-up-review.md](catch-up-review.md).
+
+| seed | commit | flags | acknowledged writes | slowest resumption, ms |
+|---|---|---|---|---|
+| 520001 | 058eb42 | `--slow-members` | 28,376 | 993 |
+| 520003 | 058eb42 | `--upgrade-from` 869c424, ending at rule version 5 | 25,567 | 1,209 |
+| 100013 | c2358e8 | | 24,664 | 1,201 |
+| 520002 | c2358e8 | `--slow-members` | 33,561 | 1,017 |
+| 520004 | c2358e8 | | 24,963 | 1,287 |
+| 520005 | c2358e8 | `--slow-members` | 25,364 | 1,218 |
+| 520007 | c2358e8 | | 23,038 | 1,057 |
+
+100013 had exceeded `resumption` at the fourth release, with 2,004 ms. I did not check that it still draws the same sequence of faults.
