@@ -57,7 +57,18 @@ withdrawals shows how fast those cores were in each run. No run paid a withdrawa
 
 Two of three runs of 400,000 missed the target of 20 s. In all runs the replicas and the bridges alone kept 72-79% of the four
 cores busy, and the rollup nodes, agents and the benchmark used them too. So the time is CPU time: 3 to 6 times the limit. Batches
-are equal and the bridges share them, so there is no long tail. We had no more cores to measure hosts with their own.
+are equal and the bridges share them, so there is no long tail.
+
+On a VM with 32 cores, `scripts/targets.sh long-exit` gave this, in one run each:
+
+| N | commit | hold to last payment | worst root | a replica's directory | memory of a replica, a bridge |
+|---|---|---|---|---|---|
+| 400,000 | c2358e8 | 12.2 s | 52 ms | 124 MB | 318 MB, 207 MB |
+| 1,000,000, and host 1 is lost | 8afacce | 36.1 s | **379 ms** | 271 MB | 348 MB, 217 MB |
+
+The late root is undiagnosed. The host is frozen and not killed, so a root that falls into the election that follows would wait that long.
+Eight times the cores gave less than twice the speed, so something other than CPU time now sets the limit, and we have not found it. An
+earlier run of 1,000,000 gave no result, because its caller's timeout ended it during the final verification.
 
 | share of a process's CPU time, first build | replica | bridge |
 |---|---|---|

@@ -104,3 +104,4 @@ After those two fixes, five runs in a row passed all 218 jobs: the first three i
 With the fleet, automatic payment and the finalizer there are 237 jobs, whose reservations fill 32 cores for 611 s. The first complete run took
 780 s beside some other work, and failed two jobs, both in every repetition. The source check of a planted defect named a line that had been
 edited, and the installer's test of a second deployment installed the first one again, after its helper had been changed.
+The next one, at 8afacce, passed in 710 s.

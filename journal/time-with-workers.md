@@ -65,7 +65,7 @@ The rows with P = 200 s and with 1,000 real slots have not been run.
 
 ## 1,000 worker processes on one machine
 
-`scripts/fleet-targets.sh` on a VM with 32 cores, of which the hypervisor withheld 1-13 while all workers ran. The workers do each task's
+`scripts/fleet-targets.sh` on a VM with 32 cores, of which the hypervisor withheld 1-15 while all workers ran. The workers do each task's
 real work and then **sleep**, so these runs measure the scheduler alone.
 
 The executors have one slot each. The figures of 869c424 are single earlier runs with mock executors, not alternating ones.
@@ -88,6 +88,9 @@ The executors have one slot each. The figures of 869c424 are single earlier runs
 The last five rows ran beside each other. The 3.0 s after the prover's restart is undiagnosed, and eight cores were withheld in that run.
 Two runs of the backlog at 6e7c8e5 took **72.5 s and 44.7 s** on a VM of which 13 and 9 cores were withheld, with the rest nearly full.
 A run of the attacked backlog there was stopped unfinished after about a minute. So a starved fleet still loses more than its share.
+
+After the fixes of [the review](fleet-review.md), at 8afacce, one run each took 23.1 s for the 1,000 attackers, 36.9 s and **2.02 cores** for
+the backlog, and **7.1 s** for the attacker in it. The hypervisor withheld 14.5 cores during that last one.
 
 The backlog's time table at 84714cc, for 243,681 s of modelled CPU time against a limit of 240,000 s:
 
@@ -124,3 +127,17 @@ a few hundred jobs were left to the executors' three slots: 90% of the tasks had
 longer count, and a job that waits without a task forgets one fault every 1 s + P / 4.
 
 One baseline run was void: started beside four other rows, 45 of its 60 attackers missed the deadline. The rows now check that.
+
+## Three hosts without workers
+
+One run of each at c2358e8, to see whether the fleet has cost them anything. The earlier runs are in
+[time-after-split-proofs.md](time-after-split-proofs.md), and were on another VM.
+
+| Row | Earlier | Now | CPU time, earlier and now |
+|---|---|---|---|
+| one attacker | 2.98-3.18 s | 3.39 s, with 1.8 cores withheld | 31 s; 25 s |
+| a host is lost | 4.09-4.19 s | 4.30 s | 33-36 s; 31 s |
+| `expensive` | 9.35-10.36 s | 10.28 s | 44-48 s; 30 s |
+| 20,000 roots | 0.48-2.94 s | 0.62 s | 31-57 s; 28 s |
+
+With the lost host the worst acknowledgement still took **533 ms**. The rows with 500 identities and with `--validity` were not repeated.
