@@ -4,21 +4,26 @@
 #   scripts/machines.sh STEP [ARGUMENT...]
 #
 # On the workstation, before the tree is copied:
-#   prepare HOSTS [INIT_FLAG...]   builds the programs, and writes a test deployment to bin/deployment.tar
+#   prepare HOSTS [INIT_FLAG...]   builds the programs, and writes a test deployment to DEPLOYMENT_FILE
 # On each of the three or more HOSTS:
 #   produce HOST                   produces EPOCHS epochs alone, keeps them, and prints their last root
 #   start-chain HOST               starts a new run: the rollup node on a copy of the kept chain, and the executor
 #   start-arbiter HOST             starts the other services, upon which the kept epochs are sealed at once
+#   freeze-leaders HOST            freezes the replica if it leads, and the executor if it has jobs
 # On each worker's machine:
 #   start-worker [FLAG...]         starts an empty worker now
 #   start-worker-late [FLAG...]    the same, once an executor has pending work
+#   freeze-worker, resume-worker   freezes the worker, so that its connections stay open and silent, or resumes it
 # On a further machine:
 #   wait-for-data WORKER_COUNT     waits until the executors and that many workers have fetched what they should
 #   attack [RUN_FLAG...]           bonds the agents, and attacks the pending epochs. Call it together with start-arbiter
 # On any machine:
+#   wait-for-block NUMBER          waits until the first rollup node has that block
 #   stop                           kills what this script has started there
 #
-# EPOCHS (default 8) must be equal on all machines. A run replaces RUN_DIRECTORY, whereas CHAIN_DIRECTORY is kept.
+# EPOCHS (default 8) and DEPLOYMENT_FILE (default bin/deployment.tar) must be equal on all machines. With EPOCHS=0 nothing
+# is produced beforehand: the chain runs at the rate of --epoch-interval, and attack measures its next epoch.
+# A run replaces RUN_DIRECTORY, whereas CHAIN_DIRECTORY is kept.
 # LOG_DIRECTORY gets the logs and the report. The metrics ports are open, so use a private network. All ports lie
 # between 7400 and 7601. It needs Linux and curl.
 set -euo pipefail
@@ -26,6 +31,7 @@ cd "$(dirname "$0")/.."
 PATH=$PWD/bin:$PATH
 
 epoch_count=${EPOCHS:-8}
+deployment_file=${DEPLOYMENT_FILE:-bin/deployment.tar}
 run_directory=${RUN_DIRECTORY:-/var/tmp/arbiter-run}
 kept_chain=${CHAIN_DIRECTORY:-/var/tmp/arbiter-chains}/epochs-$epoch_count
 log_directory=${LOG_DIRECTORY:-$run_directory/logs}
@@ -53,12 +59,18 @@ has_metric() {
 # start_process NAME COMMAND... starts a process group that outlasts this script.
 start_process() {
 	setsid "${@:2}" >>"$log_directory/$1.log" 2>&1 </dev/null &
-	echo $! >>"$run_directory/process-groups"
+	echo "$! $1" >>"$run_directory/process-groups"
+}
+
+# signal_process SIGNAL NAME signals the process group that start_process has started under NAME.
+signal_process() {
+	kill "-$1" -- "-$(awk -v name="$2" '$2 == name { print $1 }' "$run_directory/process-groups")"
+	echo "$(date +%T.%3N) sent $1 to $2"
 }
 
 stop_processes() {
 	if [[ ! -e $run_directory/process-groups ]]; then return; fi
-	while read -r group; do
+	while read -r group _; do
 		# The group's ID may have been reused since the process ended.
 		if grep -qsF "$run_directory" "/proc/$group/cmdline"; then kill -KILL -- "-$group"; fi
 	done <"$run_directory/process-groups"
@@ -70,19 +82,19 @@ unpack_deployment() {
 	stop_processes
 	rm -rf "$deployment"
 	mkdir -p "$deployment" "$log_directory"
-	tar -xf bin/deployment.tar -C "$deployment"
+	tar -xf "$deployment_file" -C "$deployment"
 }
 
 prepare_deployment() {
 	local directory
 	directory=$(mktemp -d)
 	go build -o bin/ ./cmd/arbiter ./cmd/arbiter-bench
-	ARBITER_WINDOW=60s arbiter init --dir "$directory" --epoch-interval 0s --hosts "$@"
+	ARBITER_WINDOW=60s ARBITER_EPOCH_INTERVAL=0s arbiter init --dir "$directory" --hosts "$@"
 	touch "$directory/no-real-funds"
-	sed -i "s/^metrics_listen = '127.0.0.1/metrics_listen = '/" "$directory"/hosts/*/{executor,rollup}-*/config.toml
+	sed -i "s/^metrics_listen = '127.0.0.1/metrics_listen = '/" "$directory"/hosts/*/{executor,node,rollup}-*/config.toml
 	sed -i "s/^data_listen = .*/data_listen = ':7600'/; s/^metrics_listen = .*/metrics_listen = ':7601'/" \
 		"$directory/worker/config.toml"
-	tar -cf bin/deployment.tar -C "$directory" .
+	tar -cf "$deployment_file" -C "$directory" .
 	rm -r "$directory"
 }
 
@@ -121,11 +133,13 @@ produce_chain() {
 }
 
 start_chain() {
-	[[ -e $kept_chain/root ]] || exit_with_error "$kept_chain is absent: run the step produce"
 	unpack_host "$1"
-	mkdir -p "$rollup/data"
-	cp -a "$kept_chain/chain" "$rollup/data/"
-	sync -f "$run_directory"
+	if ((epoch_count > 0)); then
+		[[ -e $kept_chain/root ]] || exit_with_error "$kept_chain is absent: run the step produce"
+		mkdir -p "$rollup/data"
+		cp -a "$kept_chain/chain" "$rollup/data/"
+		sync -f "$run_directory"
+	fi
 	for directory in "$deployment/hosts/$1"/{rollup,executor}-*; do
 		name=${directory##*/}
 		start_process "$name" arbiter "${name%-*}" --config "$directory/config.toml"
@@ -141,6 +155,21 @@ start_arbiter() {
 		start_process "$name" bash -c 'until "$@"; do sleep 1; done' bash \
 			arbiter "${name%-*}" --config "$directory/config.toml"
 	done
+}
+
+# freeze_instance_if DIRECTORY METRIC freezes an instance whose metric is positive.
+freeze_instance_if() { if has_metric "$(get_metrics_url "$1")" "$2" '> 0'; then signal_process STOP "${1##*/}"; fi; }
+
+freeze_leaders() {
+	freeze_instance_if "$deployment/hosts/$1"/executor-* arbiter_executor_pending_cpu_seconds &
+	freeze_instance_if "$deployment/hosts/$1"/node-* arbiter_replica_is_leader
+	wait
+}
+
+wait_for_block() {
+	local url
+	url=$(get_metrics_url "$deployment"/hosts/*/rollup-1)
+	until has_metric "$url" arbiter_rollup_head_block ">= $1"; do sleep 0.2; done
 }
 
 list_executor_urls() { for directory in "$deployment"/hosts/*/executor-*; do get_metrics_url "$directory"; done; }
@@ -173,10 +202,11 @@ wait_for_data() {
 
 run_attack() {
 	unpack_deployment
-	local settings=("$deployment"/hosts/*/executor-1/config.toml)
+	local settings=("$deployment"/hosts/*/executor-1/config.toml) epoch_flags=()
+	if ((epoch_count > 0)); then epoch_flags=(--pending-epochs --attacked-epochs "$epoch_count"); fi
 	until arbiter apply --network "$deployment" --timeout 20s >>"$log_directory/apply.log" 2>&1; do sleep 1; done
-	arbiter-bench --arbiter "$(command -v arbiter)" run --deployment "$deployment" --pending-epochs \
-		--attacked-epochs "$epoch_count" --proof-cost "$(get_setting "${settings[0]}" proof_cost)" "$@" \
+	arbiter-bench --arbiter "$(command -v arbiter)" run --deployment "$deployment" "${epoch_flags[@]}" \
+		--proof-cost "$(get_setting "${settings[0]}" proof_cost)" "$@" \
 		2>>"$log_directory/benchmark.log" | tee -a "$log_directory/report.txt" ||
 		exit_with_error "$(tail -n 3 "$log_directory/benchmark.log")"
 }
@@ -200,6 +230,10 @@ run-worker-late)
 	wait_for_pending_work
 	exec "${worker[@]}"
 	;;
+freeze-leaders) freeze_leaders "${2:?expected HOST}" ;;
+freeze-worker) signal_process STOP worker ;;
+resume-worker) signal_process CONT worker ;;
+wait-for-block) wait_for_block "${2:?expected NUMBER}" ;;
 wait-for-data) wait_for_data "${2:?expected WORKER_COUNT}" ;;
 attack) run_attack "${@:2}" ;;
 stop) stop_processes ;;
