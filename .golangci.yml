@@ -50,6 +50,11 @@ linters:
             - arbiter/client
             - arbiter/internal/opstack
             - arbiter/internal/platform
+        timeline:
+          files: ["**/internal/timeline/**", "!$test"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/platform
         l1:
           files: ["**/internal/l1/**", "**/internal/{relayer,finalizer,sealer}/**", "**/internal/audit/**",
             "!$test", "!**/*test/*.go"]
@@ -72,6 +77,7 @@ linters:
             - arbiter/internal/platform
             - arbiter/internal/l1
             - arbiter/internal/tournament
+            - arbiter/internal/timeline
             - arbiter/internal/node
             - arbiter/docs
         consensus:
@@ -125,6 +131,7 @@ linters:
             - arbiter/internal/opstack
             - arbiter/internal/platform
             - arbiter/internal/rollup
+            - arbiter/internal/timeline
             - arbiter/internal/fleet
             - arbiter/internal/executor
         agent:
@@ -145,7 +152,7 @@ linters:
             - arbiter/internal/agent
         unlisted:
           files: ["**/internal/**", "!**/internal/{wire,tournament,opstack,platform,l1,relayer,finalizer,sealer,node}/**",
-            "!**/internal/{rollup,bridge,fleet,executor,audit,agent,ops,harness}/**"]
+            "!**/internal/{rollup,bridge,fleet,executor,audit,agent,ops,harness,timeline}/**"]
           deny: [{ pkg: arbiter/, desc: "a new directory under internal/ needs a rule in .golangci.yml" }]
         no-harness:
           files: ["**/internal/ops/**", "**/cmd/arbiter/**", "!**/internal/ops/devnet/**", "!$test"]
