@@ -92,11 +92,11 @@ func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testin
 	old := startBridgeHarness(t, options)
 	require.NoError(t, old.DisableRootChecks()) // It stands for a bug that most of the voters' rollup nodes share.
 	require.NoError(t, old.Start(old.ctx, append(settlementServices, deployment.Monitor)...))
-	user, thief := protocol.Address{1}, protocol.Address{2}
+	user, attacker := protocol.Address{1}, protocol.Address{2}
 	claims := old.prepareClaims(user, 3)
 	old.requireClaimOutcome(claims[0], "")
 	old.restartBridge(func(c *bridge.Config) { c.Hold = config.Duration(time.Hour) })
-	forged := forgeClaim(t, thief)
+	forged := forgeClaim(t, attacker)
 	wrongRoot := forged.OutputRootProof.Hash()
 	anchor := old.resolveWithProposerKey(wrongRoot)
 	forged.Epoch = anchor.Epoch + 1
@@ -147,7 +147,7 @@ func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testin
 	forged.Epoch = 1
 	next.requireClaimOutcome(forged, bridge.ReasonInvalidProof)
 	next.requireBridgeBalance(user, protocol.NewAmount(2)) // The old deployment has paid the other two.
-	next.requireBridgeBalance(thief, protocol.Amount{})
+	next.requireBridgeBalance(attacker, protocol.Amount{})
 	require.Empty(t, runClientCommand[audit.Report](next.harness, "audit").Unverified)
 }
 

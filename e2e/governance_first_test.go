@@ -11,8 +11,8 @@ import (
 	"arbiter/protocol"
 )
 
-// Nobody signs the appointment of the first governors, so a thief's replica can report a valid history that starts from
-// its own keys. A draft repeats the list of governors, and the real ones would sign it.
+// Nobody signs the appointment of the first governors, so an attacker's replica can report a valid history that starts
+// from its own keys. A draft repeats the list of governors, and the real ones would sign it.
 func TestDraftAndApplyTrustOnlyTheFirstGovernorsOfTheNetworkFile(t *testing.T) {
 	reported := []protocol.Address{protocol.GenerateSigner().Address()}
 	options := newQuickOptions()

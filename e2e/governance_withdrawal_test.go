@@ -19,7 +19,7 @@ type falseWithdrawal struct {
 }
 
 // proposeFalseWithdrawal proposes a wrong root in the first unresolved epoch, after an agent has proposed there.
-func (d drill) proposeFalseWithdrawal(thief *protocol.Signer) falseWithdrawal {
+func (d drill) proposeFalseWithdrawal(attacker *protocol.Signer) falseWithdrawal {
 	claim := forgeClaim(d.t, protocol.Address{2})
 	root := claim.OutputRootProof.Hash()
 	require.NoError(d.t, opstack.VerifyWithdrawal(root, claim.Withdrawal, claim.Proof))
@@ -27,7 +27,7 @@ func (d drill) proposeFalseWithdrawal(thief *protocol.Signer) falseWithdrawal {
 	for claim.Epoch = 1; ; claim.Epoch++ {
 		parent := d.waitForEvent(protocol.EventProposed, claim.Epoch).Parent
 		proposal := &protocol.Submission{Propose: &protocol.Propose{Parent: parent, Checkpoints: checkpoints}}
-		result, err := d.Client.SignAndSubmit(d.ctx, thief, proposal)
+		result, err := d.Client.SignAndSubmit(d.ctx, attacker, proposal)
 		if protocol.GetReason(err) != protocol.ReasonEpochResolved {
 			require.NoError(d.t, err)
 			return falseWithdrawal{bridgeHarness: d.selectBridge(0), claim: claim, root: root, claimID: result.ClaimID}

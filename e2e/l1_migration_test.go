@@ -40,7 +40,7 @@ func TestL1PaysWithdrawalsThroughALockboxChangeAndAFactoryMigration(t *testing.T
 	targets := []protocol.Address{{0xaa}, {0xbb}}
 	hashes := []protocol.Hash{h.startOneWeiWithdrawal(targets[0]), h.startOneWeiWithdrawal(targets[1])}
 
-	// The guardian is that of the fourth release, which stores its identifier.
+	// The guardian is that of arbiter 4, which stores its identifier.
 	stack := l1test.UpgradeStack(h.ctx, t, wallet, h.contracts)
 	stack.SetGuardian(stack.CreateDouble("869c424/PortalGuardian",
 		wallet.Address(), stack.SuperchainConfig, bindings.ExpiringPause.PackPause(stack.Portal.Address)).Address)

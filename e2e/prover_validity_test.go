@@ -97,15 +97,15 @@ func TestEliminatedProverConvictsAClaimWithAForgedValidityProof(t *testing.T) {
 	for _, segment := range []int{6, 7} {
 		forged := *d.chain.Claims[0]
 		forged.Checkpoints = append(forged.Checkpoints[:segment:segment], make([]protocol.Hash, 8-segment)...)
-		thief := protocol.GenerateSigner()
-		require.NoError(t, d.DepositBond(d.ctx, thief.Address()))
+		attacker := protocol.GenerateSigner()
+		require.NoError(t, d.DepositBond(d.ctx, attacker.Address()))
 		propose := &protocol.Propose{Parent: forged.Parent, Checkpoints: forged.Checkpoints}
-		claimID := d.submit(thief, protocol.Submission{Propose: propose}).ClaimID
+		claimID := d.submit(attacker, protocol.Submission{Propose: propose}).ClaimID
 		signer := adversary.ReceiptSigner{
 			Domain: d.Domain, Executor: stolenKey, Correct: &forged, InputsRoot: d.seals[0].InputsRoot,
 		}
-		proof := &protocol.ProveValidity{ClaimID: claimID, Receipts: signer.SignAllReceipts(thief.Address())}
-		d.submit(thief, protocol.Submission{ProveValidity: proof})
+		proof := &protocol.ProveValidity{ClaimID: claimID, Receipts: signer.SignAllReceipts(attacker.Address())}
+		d.submit(attacker, protocol.Submission{ProveValidity: proof})
 
 		d.startServices(deployment.Executor)
 		if !d.prover.IsRunning() {

@@ -29,7 +29,7 @@ import (
 
 var releaseCount = flag.Uint64("releases", 3000, "releases in TestLongListOfReleasesIsCopiedAndRestored")
 
-// ordinaryEpochShare is the number of earlier releases for each one of the last epoch: 6,700 after 5,000,000.
+// ordinaryEpochShare is the number of earlier versions for each one of the last epoch: 6,700 after 5,000,000.
 const ordinaryEpochShare = 746
 
 // syntheticChain submits the roots and the releases of a chain that exists only as a storage trie.

@@ -19,7 +19,7 @@ import (
 	"arbiter/protocol"
 )
 
-// upgrader is the operator of a deployment that an earlier release created. Each process starts with oldBinary.
+// upgrader is the operator of a deployment that an earlier version created. Each process starts with oldBinary.
 type upgrader struct {
 	*operator
 	oldBinary string
@@ -34,7 +34,7 @@ func newUpgrader(t *testing.T, getBinary func(testing.TB) string) *upgrader {
 	return u
 }
 
-// newSerialUpgrader is for a test that needs every core. The earlier release has no race detector, so its replicas
+// newSerialUpgrader is for a test that needs every core. The earlier version has no race detector, so its replicas
 // accept a load that the upgraded ones can't apply on shared cores.
 func newSerialUpgrader(t *testing.T, getBinary func(testing.TB) string) *upgrader {
 	u := &upgrader{oldBinary: getBinary(t)}
@@ -56,7 +56,7 @@ func (u *upgrader) createDeployment(flags string) {
 	}
 }
 
-// runOldCommand is runCommand with the earlier release.
+// runOldCommand is runCommand with the earlier version.
 func (u *upgrader) runOldCommand(line string) {
 	u.t.Helper()
 	output, err := u.tryOldCommand(line)

@@ -59,7 +59,7 @@ func TestL1DeploymentOfTheSecondReleaseUpgradesUnderLoad(t *testing.T) {
 	})
 }
 
-// deployToL1 follows the earlier release's docs/l1.md with that release, and also bonds the attackers.
+// deployToL1 follows the earlier version's docs/l1.md with that release, and also bonds the attackers.
 func (u *upgrader) deployToL1(gethBinary string, attackers []*protocol.Signer) *l1Harness {
 	const ownerFlags = " --network . --keystore admin/l1-owner.json"
 	funder := protocol.GenerateSigner()

@@ -22,7 +22,7 @@ const (
 	// RuleVersion5 adds batches of releases and final rejections, keeps the proof of an orphaned claim, and lets a new
 	// leader make up the time of its election.
 	RuleVersion5 = 5
-	// LatestRuleVersion is the highest version that this release applies, and that of a new deployment.
+	// LatestRuleVersion is the highest version that this version applies, and that of a new deployment.
 	LatestRuleVersion = RuleVersion5
 )
 

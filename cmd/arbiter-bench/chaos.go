@@ -62,7 +62,7 @@ func newChaosCommand() *cli.Command {
 			},
 			&cli.BoolFlag{
 				Name:  "faulty-host",
-				Usage: "run three hosts, of which one has a rollup node that lies and keys that a thief uses",
+				Usage: "run three hosts, of which one has a rollup node that lies and keys that an attacker uses",
 			},
 			&cli.StringFlag{
 				Name: "upgrade-from", Destination: &options.OldBinary, TakesFile: true,

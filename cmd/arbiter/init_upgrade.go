@@ -46,7 +46,7 @@ func recordTrustedHistory(
 			return errors.New("the voters report deposits whose sum overflows uint256")
 		}
 	}
-	// The second release pays every listed deposit anyway. Once a later one may have run, a faulty host may have
+	// Arbiter 2 pays every listed deposit anyway. Once a later one may have run, a faulty host may have
 	// written deposits to every voter's state.
 	precedesUpgrade := history.Version == 0 && change.IsFromSecondRelease
 	isUnconfirmed := len(history.Deposits) > len(previousDeposits) && total != confirmedTotal
@@ -90,7 +90,7 @@ func readVotersHistory(
 		defer node.Close()
 		nodes = append(nodes, node)
 	}
-	// The first file describes an earlier release, which tolerated no faulty host, and whose epochs may be pruned.
+	// The first file describes an earlier version, which tolerated no faulty host, and whose epochs may be pruned.
 	isFirstFile := history.Version == 0 && domain.RuleVersion < protocol.RuleVersion3
 	previousRoots := slices.Clone(history.Roots)
 	err = reconcile.ExtendTrustedHistory(ctx, history, voters)

@@ -21,7 +21,7 @@ func (t *Tracker) extendChain() {
 	startEpoch := view.Chain.LastEpoch
 	for view.Chain.LastEpoch < view.SealedEpoch {
 		epoch := view.Chain.LastEpoch + 1
-		checkpoints, err := t.judgeEpoch(epoch, view.Chain.LastRoot)
+		checkpoints, err := t.getMajorityCheckpoints(epoch, view.Chain.LastRoot)
 		if err := errors.Join(err, t.checkParent()); err != nil {
 			view.Err = err
 			break
@@ -33,8 +33,9 @@ func (t *Tracker) extendChain() {
 	}
 }
 
-// judgeEpoch returns the checkpoints that a majority of the nodes computes from parentRoot and the sealed inputs.
-func (t *Tracker) judgeEpoch(epoch protocol.Uint64, parentRoot protocol.Hash) ([]protocol.Hash, error) {
+// getMajorityCheckpoints returns the checkpoints that a majority of the nodes computes from parentRoot and the sealed
+// inputs.
+func (t *Tracker) getMajorityCheckpoints(epoch protocol.Uint64, parentRoot protocol.Hash) ([]protocol.Hash, error) {
 	seal, isKnown := t.seals[epoch]
 	if !isKnown {
 		return nil, fmt.Errorf("the seal of epoch %d has not been read", epoch)
@@ -70,8 +71,8 @@ func (t *Tracker) isTrueForMajority(condition func(*source) bool) bool {
 	return opstack.IsMajority(opstack.CountDistinctNodes(ids), len(t.sources))
 }
 
-// findDissent returns an ErrOtherChain if s contradicts the resolved root or the chain's claim of that epoch.
-func (t *Tracker) findDissent(s *source, epoch protocol.Uint64) error {
+// findRootMismatch returns an ErrOtherChain if s contradicts the resolved root or the chain's claim of that epoch.
+func (t *Tracker) findRootMismatch(s *source, epoch protocol.Uint64) error {
 	if epoch == t.resolved.LastEpoch {
 		return s.checkRoot(epoch, t.resolved.LastRoot)
 	}
@@ -91,7 +92,7 @@ func (t *Tracker) findDissent(s *source, epoch protocol.Uint64) error {
 // node that keeps changing its answers can't interrupt a prover's jobs.
 func (t *Tracker) discardIfOutvoted(firstEpoch, lastEpoch protocol.Uint64) {
 	for epoch := firstEpoch; epoch <= lastEpoch && t.view.isVerified; epoch++ {
-		if t.isTrueForMajority(func(s *source) bool { return t.findDissent(s, epoch) != nil }) {
+		if t.isTrueForMajority(func(s *source) bool { return t.findRootMismatch(s, epoch) != nil }) {
 			t.discardConclusions()
 		}
 	}

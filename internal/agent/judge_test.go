@@ -17,7 +17,7 @@ func TestEpochNeedsAMajorityOfDistinctNodes(t *testing.T) {
 			epoch := sourceEpoch{FinalizedEpoch: opstack.FinalizedEpoch{Checkpoints: answers[index]}, nodeID: id}
 			tracker.sources = append(tracker.sources, &source{epochs: map[protocol.Uint64]sourceEpoch{1: epoch}})
 		}
-		return tracker.judgeEpoch(1, protocol.Hash{})
+		return tracker.getMajorityCheckpoints(1, protocol.Hash{})
 	}
 	_, err := judgeVotes([]opstack.NodeID{"a", "a", "b"}, wrong, wrong, correct)
 	require.ErrorIs(t, err, opstack.ErrNoMajority)

@@ -42,7 +42,7 @@ func (t *Tracker) canSkip(s *source, chain Chain) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return s.lastEpoch+minSkippedEpochs <= chain.LastEpoch && s.lastEpoch >= s.unskippableEpoch &&
-		t.findDissent(s, s.lastEpoch) == nil
+		t.findRootMismatch(s, s.lastEpoch) == nil
 }
 
 // requireAllVotes makes every source read each epoch up to lastEpoch. It requires the mutex.

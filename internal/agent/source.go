@@ -191,7 +191,7 @@ func (t *Tracker) listSourceErrors() (errs []error) {
 	for _, s := range t.sources {
 		var err error
 		for epoch := t.resolved.LastEpoch; epoch <= s.lastEpoch && err == nil && t.view.isVerified; epoch++ {
-			err = t.findDissent(s, epoch)
+			err = t.findRootMismatch(s, epoch)
 		}
 		if err == nil {
 			err = s.err

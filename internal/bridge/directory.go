@@ -47,7 +47,7 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 	return errors.Join(err, s.Close())
 }
 
-// withStoreCopy calls action on a migrated temporary copy of dataDir, so that a bridge of an earlier release can
+// withStoreCopy calls action on a migrated temporary copy of dataDir, so that a bridge of an earlier version can
 // still open dataDir.
 func withStoreCopy(dataDir string, genesisHash protocol.Hash, action func(*store) error) error {
 	lock, err := lockDirectory(dataDir, genesisHash, true)

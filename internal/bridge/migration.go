@@ -17,7 +17,7 @@ func (t *transaction) migrateRecord() error {
 	if storedVersion == 3 { // Format 4 only adds an encoding.
 		return nil
 	}
-	// The earlier release has credited payouts against these deposits, so they count as verified.
+	// The earlier version has credited payouts against these deposits, so they count as verified.
 	deposits, err := scanTable[protocol.DepositRecord](t.batch, tableDeposits.makeKey(), math.MaxInt)
 	for _, deposit := range deposits {
 		t.setValue(makeVerifiedDepositKey(deposit), deposit.Number)

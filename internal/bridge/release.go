@@ -100,7 +100,7 @@ func (f *follower) checkClaim(ctx context.Context, claim WithdrawalClaim, hold t
 	if err != nil {
 		return err
 	}
-	gateway.ReleaseSlot(ctx)
+	gateway.FreeSlot(ctx)
 	// A refusal must not be stale.
 	if f.checkControl(claim.Epoch) != nil {
 		if err := f.controlPoller.RequestRound(ctx); err != nil {

@@ -77,7 +77,7 @@ func (r *rpcService) WaitForRoot(ctx context.Context, epoch protocol.Uint64) (*H
 	if epoch == 0 {
 		return nil, newRPCError(protocol.Errorf(protocol.ReasonMalformed, "epoch is 0, expected an epoch from 1"))
 	}
-	gateway.ReleaseSlot(ctx)
+	gateway.FreeSlot(ctx)
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	for {
@@ -140,7 +140,7 @@ func (r *rpcService) waitUntilCaughtUp(ctx context.Context, pollers ...*service.
 		if poller.HasSucceeded() || r.follower.store.getHeader().HaltCause != "" {
 			continue
 		}
-		gateway.ReleaseSlot(ctx)
+		gateway.FreeSlot(ctx)
 		if poller.RequestRound(ctx) != nil {
 			return newRPCError(errCatchingUp)
 		}

@@ -32,12 +32,12 @@ type header struct {
 	HoldTime time.Duration `json:"holdTime"`
 	// RequiresProofs is set once the record has every release from before rule version 3.
 	RequiresProofs bool `json:"requiresProofs"`
-	// ConfigVersion is the highest of any recorded rules, or 0 if only an earlier release has recorded them.
+	// ConfigVersion is the highest of any recorded rules, or 0 if only an earlier version has recorded them.
 	ConfigVersion protocol.Uint64 `json:"configVersion,omitzero"`
 	// Signer and EndedFreezeMs are those of protocol.BridgeRecord.
 	Signer        protocol.Address `json:"signer,omitzero"`
 	EndedFreezeMs protocol.Uint64  `json:"endedFreezeMs,omitzero"`
-	// RequiresSigner means that the record counts for no bridge while Signer is zero. Earlier releases set neither.
+	// RequiresSigner means that the record counts for no bridge while Signer is zero. Earlier versions set neither.
 	RequiresSigner bool `json:"requiresSigner,omitzero"`
 	// IsDenialUnconfirmed means that no majority of the replicas has reported Control.DeniedEpoch.
 	// ConfirmedDeniedEpoch is then the last value that one has reported.

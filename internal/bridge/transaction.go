@@ -20,7 +20,7 @@ const (
 	tablePayouts  table = 'p' // number: protocol.Payout
 	tableBalances table = 'b' // address: protocol.Amount
 	tableRules    table = 'g' // one recordedRules
-	// A root lacks checkpoints if an earlier release accepted it, or the trusted history has it.
+	// A root lacks checkpoints if an earlier version accepted it, or the trusted history has it.
 	tableCheckpoints      table = 'k' // epoch: rootLink
 	tableVerifiedDeposits table = 'i' // deposit ID: the number of the deposit that VerifiedFunds has counted
 	// Each release in tableReleases is also in exactly one of tableReplicated and tableUnreplicated. Unless it is

@@ -148,10 +148,10 @@ func TestTwoPlannersAtOnceFinishEveryJob(t *testing.T) {
 
 func TestStolenExecutorCannotKeepAnotherFromItsOwnSlots(t *testing.T) {
 	simulateExecutors(t, threeHosts, func(s *simulation) {
-		thief := s.executors[1]
+		attacker := s.executors[1]
 		for segment := range protocol.Uint64(1000) {
 			junk := Job{Epoch: 1, Segment: segment, Beneficiary: protocol.Address{9}}
-			require.NoError(t, thief.joinJob(junk, new(ownCall)))
+			require.NoError(t, attacker.joinJob(junk, new(ownCall)))
 		}
 		time.Sleep(time.Second)
 		job := Job{Epoch: 2, InputsRoot: protocol.Hash{1}}

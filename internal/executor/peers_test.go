@@ -100,12 +100,12 @@ func (f *fixture) startThief(t *testing.T, system worker.ProofSystem) {
 	connection, err := transport.Dial(f.config.Listen, identity.NewClientConfig(pki.RoleExecutor, ""))
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
-	thief := worker.New(worker.Options{
+	attacker := worker.New(worker.Options{
 		Genesis: &f.node.Domain.Genesis, System: system, SlotCount: 100, Records: tasklog.New(), Logger: logger,
 	})
-	go (&handler{domain: f.node.Domain}).workForPeer(t.Context(), thief, connection, logger)
+	go (&handler{domain: f.node.Domain}).workForPeer(t.Context(), attacker, connection, logger)
 	t.Cleanup(func() {
-		thief.Close()
+		attacker.Close()
 		require.NoError(t, connection.Close())
 	})
 }

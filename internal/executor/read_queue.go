@@ -39,13 +39,13 @@ func (r *readQueue) addReads(reads []queuedRead) {
 // startReads requires the mutex.
 func (r *readQueue) startReads() {
 	for ; r.runningCount < maxReadCount && len(r.waiting) > 0; r.runningCount++ {
-		go r.waiting[0].run(sync.OnceFunc(r.releaseTurn))
+		go r.waiting[0].run(sync.OnceFunc(r.endTurn))
 		r.waiting[0] = queuedRead{}
 		r.waiting = r.waiting[1:]
 	}
 }
 
-func (r *readQueue) releaseTurn() {
+func (r *readQueue) endTurn() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.runningCount--

@@ -66,7 +66,7 @@ func (f *ruleFollower) loadRules(fs vfs.FS, directory string, genesisHash protoc
 	}
 	save := func(serials connect.RevokedSerials) error { return revocationsFile.SaveValue(&serials) }
 	if serials == nil {
-		// The third release kept its permanent list in the rules.
+		// Arbiter 3 kept its permanent list in the rules.
 		serials = &connect.RevokedSerials{Confirmed: f.rules.Load().RevokedCertificates}
 		if loadError != nil { // Beside that file, even a damaged one, the rules hold only one replica's list.
 			serials = &connect.RevokedSerials{Unconfirmed: serials.Confirmed}

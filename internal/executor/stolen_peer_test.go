@@ -18,8 +18,8 @@ import (
 	"arbiter/protocol"
 )
 
-// connectThief returns the link of a worker that has a stolen executor certificate.
-func (s *simulation) connectThief(ctx context.Context) *link {
+// connectAttacker returns the link of a worker that has a stolen executor certificate.
+func (s *simulation) connectAttacker(ctx context.Context) *link {
 	l, err := s.addWorker(ctx, "stolen")
 	assert.NoError(s.t, err)
 	return l
@@ -58,14 +58,14 @@ func planFor(ctx context.Context, e *simulatedExecutor) chan<- fleet.Order {
 func reconnectWithoutWorking(s *simulation) {
 	for s.ctx.Err() == nil {
 		ctx, cancel := context.WithCancel(s.ctx)
-		_ = s.connectThief(ctx).Send(fleet.Report{SlotCount: 1000})
+		_ = s.connectAttacker(ctx).Send(fleet.Report{SlotCount: 1000})
 		time.AfterFunc(300*time.Millisecond, cancel)
 		service.Sleep(ctx, 200*time.Millisecond)
 	}
 }
 
 func failTasksAsAnotherPlanners(s *simulation) {
-	l := s.connectThief(s.ctx)
+	l := s.connectAttacker(s.ctx)
 	for report := (fleet.Report{SlotCount: 1000}); l.Send(report) == nil; report.OrderCount++ {
 		order, err := l.Receive()
 		if err != nil || !service.Sleep(s.ctx, 50*time.Millisecond) {
@@ -78,7 +78,7 @@ func failTasksAsAnotherPlanners(s *simulation) {
 }
 
 func reportInventedTasks(s *simulation) {
-	l := s.connectThief(s.ctx)
+	l := s.connectAttacker(s.ctx)
 	for variant := 1; s.ctx.Err() == nil; variant++ {
 		_ = l.Send(fleet.Report{
 			SlotCount: 1, Tasks: []fleet.Status{{TaskID: getWholeLeaf(variant)}},
@@ -160,13 +160,13 @@ func TestOneCertificateConnectsFewWorkers(t *testing.T) {
 	simulateExecutor(t, 1, func(s *simulation) {
 		ctx, disconnect := context.WithCancel(s.ctx)
 		for range maxLinksPerCertificate {
-			s.connectThief(ctx)
+			s.connectAttacker(ctx)
 		}
 		_, err := s.addWorker(s.ctx, "stolen")
 		require.ErrorIs(t, err, errTooManyLinks)
 		disconnect()
 		synctest.Wait()
-		s.connectThief(s.ctx)
+		s.connectAttacker(s.ctx)
 	})
 }
 
@@ -174,7 +174,7 @@ func TestWorkerThatIgnoresOrdersIsDisconnected(t *testing.T) {
 	for _, readsOrders := range []bool{false, true} {
 		simulateExecutor(t, 1, func(s *simulation) {
 			s.openCall(ownCall, newSimulatedJob(0))
-			l := s.connectThief(s.ctx)
+			l := s.connectAttacker(s.ctx)
 			report := fleet.Report{SlotCount: wire.MaxSlotCount}
 			for round := 0; l.Send(report) == nil; round++ {
 				require.Less(t, round, 20)

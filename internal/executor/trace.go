@@ -54,7 +54,7 @@ func newTraceReader(settings *Config, genesis *protocol.Genesis, layout fleet.La
 }
 
 // isAuthoritative reports whether a trace of the nodes confirms a proof. With three or more nodes, every majority
-// includes one that a thief of one host does not control. With fewer, a trace only tells the leaves where to start.
+// includes one that an attacker of one host does not control. With fewer, a trace only tells the leaves where to start.
 func (r *traceReader) isAuthoritative() bool { return r.attests || r.nodes.CanOutvoteOne() }
 
 // readTraces returns one result for each of jobs, which are of one epoch, and all sealed unless there is only one. A

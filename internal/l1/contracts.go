@@ -20,7 +20,7 @@ type Contracts struct {
 	Domain *protocol.Domain
 	// Relay accepts the roots. SignerSet is the same contract, unless Relay has replaced it.
 	Relay, SignerSet Contract
-	// IsChained is false for the relay of release 2, which takes roots without checking their parents.
+	// IsChained is false for the relay of arbiter 2, which takes roots without checking their parents.
 	IsChained bool
 	// Vault has the zero address in a deployment with a custodian.
 	Vault  Contract

@@ -34,7 +34,7 @@ type DeployOptions struct {
 	// Reattaches lets the deployment take back a portal that has trusted it before, and now trusts a stock game type.
 	Reattaches bool
 	// ReplacesRelay moves the roots from a relay that is not chained to one that is. Every replica and every relayer
-	// must be of release 3 or later.
+	// must be of arbiter 3 or later.
 	ReplacesRelay bool
 	// ReportCall is called before each transaction.
 	ReportCall func(Call)
@@ -177,7 +177,7 @@ func (c *Client) readRegistry(ctx context.Context, address protocol.Address) (pr
 	return registry, err
 }
 
-// deployGame keeps a registered game, also one of an earlier release, unless the registry or the relay is another.
+// deployGame keeps a registered game, also one of an earlier version, unless the registry or the relay is another.
 func (d *deployer) deployGame(
 	ctx context.Context, contracts *Contracts, registeredGame, registry protocol.Address,
 ) (protocol.Address, error) {

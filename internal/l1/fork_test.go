@@ -96,7 +96,7 @@ func TestContractsOfRelease2CrossTheAmsterdamFork(t *testing.T) {
 	chain.SendCall(d.NewPayoutsCall(vault.payouts, vault.certifyPayouts()))
 	chain.SendCall(d.NewClaimCall(withdrawal.Target))
 
-	// After an upgrade of the portal, Deploy registers this release's game for the old relay.
+	// After an upgrade of the portal, Deploy registers this version's game for the old relay.
 	call, game := l1.NewCreationCall(protocol.Hash{}, l1.GameArtifact,
 		bindings.Game.PackConstructor(d.Relay.Address, protocol.Address{}))
 	chain.SendCall(call)

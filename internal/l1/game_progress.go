@@ -20,7 +20,7 @@ type GameProgress struct {
 	Roots map[protocol.Uint64]protocol.Hash `json:"roots"`
 }
 
-// UnmarshalJSON also accepts the record of release 4, which is Roots alone.
+// UnmarshalJSON also accepts the record of arbiter 4, which is Roots alone.
 func (p *GameProgress) UnmarshalJSON(data []byte) error {
 	var roots map[protocol.Uint64]protocol.Hash
 	if json.Unmarshal(data, &roots) == nil {

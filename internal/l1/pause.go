@@ -145,8 +145,8 @@ func (p pauseControl) findGuardianProblems() []protocol.L1Problem {
 		"PortalGuardian pauses, so no monitor can pause it until the guardian's owner runs `arbiter l1 deploy`")
 }
 
-// updatePauseCall repairs an outdated PortalGuardian. One of this release then derives the call from the portal again.
-// One of an earlier release can only store the current call.
+// updatePauseCall repairs an outdated PortalGuardian. One of this version then derives the call from the portal again.
+// One of an earlier version can only store the current call.
 func (d *deployer) updatePauseCall(ctx context.Context, contracts *Contracts) error {
 	control, err := contracts.getPauseControl(ctx)
 	if err != nil || !control.isGuardianOutdated {

@@ -92,12 +92,12 @@ func TestPauseFollowsEachNewLockbox(t *testing.T) {
 }
 
 func TestStoredPauseCallIsDetectedAndRepaired(t *testing.T) {
-	for name, isFourthRelease := range map[string]bool{"fourth release": true, "custom call": false} {
+	for name, isArbiter4 := range map[string]bool{"fourth release": true, "custom call": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startStackFixture(t)
 			ctx := f.chain.Context
 			stored := bindings.ExpiringPause.PackPause(f.Portal.Address)
-			if isFourthRelease {
+			if isArbiter4 {
 				guardian := f.stack.CreateDouble("869c424/PortalGuardian",
 					f.chain.Owner.Address(), f.stack.SuperchainConfig, stored)
 				f.stack.SetGuardian(guardian.Address)
@@ -115,7 +115,7 @@ func TestStoredPauseCallIsDetectedAndRepaired(t *testing.T) {
 			require.Equal(t, []protocol.L1ProblemKind{protocol.L1PauseMisconfigured},
 				listProblemKinds(t, f.Deployment, protocol.Amount{}))
 			receipt, err := f.wallet.Send(ctx, newPauseCall(t, f.Deployment, f.key))
-			if isFourthRelease {
+			if isArbiter4 {
 				require.NoError(t, err)
 				require.ErrorContains(t, f.CheckPaused(ctx, receipt, true), "is not paused")
 			} else {
@@ -127,7 +127,7 @@ func TestStoredPauseCallIsDetectedAndRepaired(t *testing.T) {
 			f.requirePause()
 			require.NoError(t, f.CheckPaused(ctx, f.chain.SendCall(f.getUnpauseCall()), false))
 			f.stack.ReplaceLockbox()
-			require.Equal(t, isFourthRelease, f.pauser.RunIdleRound(ctx) != nil)
+			require.Equal(t, isArbiter4, f.pauser.RunIdleRound(ctx) != nil)
 		})
 	}
 }

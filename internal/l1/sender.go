@@ -17,11 +17,12 @@ import (
 )
 
 const (
-	// After crowdedMissCount blocks had no room for a batch, batches have a quarter of a block for crowdedBlockCount
-	// blocks. One miss is no evidence, because that block can have been built before the batch arrived.
-	crowdedMissCount    = 2
-	crowdedBlockDivisor = 4
-	crowdedBlockCount   = 8
+	// After congestedMissCount blocks had no room for a batch, batches have a quarter of a block for
+	// congestedBlockCount blocks. One miss is no evidence, because that block can have been built before the batch
+	// arrived.
+	congestedMissCount    = 2
+	congestedBlockDivisor = 4
+	congestedBlockCount   = 8
 	// maxReplacementOfferCount is the number of steps in which guessReplacementFees reaches its maximum tip.
 	maxReplacementOfferCount = 6
 )
@@ -43,8 +44,8 @@ type Sender struct {
 	attempts map[uint64]*attempt
 	// nodeFeeLimit is below a fee that the node has refused as too high, or nil.
 	nodeFeeLimit *big.Int
-	// crowdedUntil is the first head at which a batch may have more than a quarter of a block again.
-	crowdedUntil uint64
+	// congestedUntil is the first head at which a batch may have more than a quarter of a block again.
+	congestedUntil uint64
 }
 
 // attempt is the state of one nonce.
@@ -307,23 +308,23 @@ func guessNodeFeeLimit(refused draft) *big.Int {
 // shrinkBatches reports whether the attempt has a large batch for which head and an earlier block had no room, and then
 // limits the next ones.
 func (s *Sender) shrinkBatches(head *types.Header, a *attempt) bool {
-	if a.itemCount == 1 || a.accepted.Gas() <= max(head.GasLimit-head.GasUsed, head.GasLimit/crowdedBlockDivisor) {
+	if a.itemCount == 1 || a.accepted.Gas() <= max(head.GasLimit-head.GasUsed, head.GasLimit/congestedBlockDivisor) {
 		return false
 	}
 	if a.lastMiss != head.Number.Uint64() {
 		a.lastMiss = head.Number.Uint64()
 		a.missCount++
 	}
-	if a.missCount < crowdedMissCount {
+	if a.missCount < congestedMissCount {
 		return false
 	}
-	s.crowdedUntil = head.Number.Uint64() + crowdedBlockCount
+	s.congestedUntil = head.Number.Uint64() + congestedBlockCount
 	return true
 }
 
 func (s *Sender) getBatchGasLimit(head *types.Header) uint64 {
-	if head.Number.Uint64() < s.crowdedUntil {
-		return head.GasLimit / crowdedBlockDivisor
+	if head.Number.Uint64() < s.congestedUntil {
+		return head.GasLimit / congestedBlockDivisor
 	}
 	return head.GasLimit
 }

@@ -76,7 +76,7 @@ func (c *Contracts) findLaterRelay(ctx context.Context, factory protocol.Address
 }
 
 // listRelays returns the deployment's relays, the oldest first, up to the first that is bound to factory. A relay of
-// release 2 is omitted if its factory has registered its replacement.
+// arbiter 2 is omitted if its factory has registered its replacement.
 func (c *Contracts) listRelays(ctx context.Context, factory protocol.Address) ([]relayBinding, error) {
 	first := c.firstRelay
 	if !first.isChained {

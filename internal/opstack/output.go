@@ -51,7 +51,7 @@ type Output struct {
 	SyncStatus            *SyncStatus   `json:"syncStatus"`
 	// Copied is set by a node of the reference rollup that has the block from a snapshot, and has not executed it.
 	Copied bool `json:"copied,omitzero"`
-	// Snapshot accompanies Copied, unless an earlier release installed the snapshot.
+	// Snapshot accompanies Copied, unless an earlier version installed the snapshot.
 	Snapshot SnapshotRoot `json:"snapshot,omitzero"`
 }
 

@@ -54,7 +54,7 @@ func (a *chainAccess) compareWithGroup(ctx context.Context) error {
 	if err := a.log.CheckRefusal(); err != nil {
 		return err
 	}
-	gateway.ReleaseSlot(ctx)
+	gateway.FreeSlot(ctx)
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	head := a.store.head.Load().Number

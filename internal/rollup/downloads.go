@@ -35,7 +35,7 @@ type selection struct {
 	hasStarts bool
 }
 
-// registerDownloads also serves /v1/segments and /v1/ledgers, from which earlier releases' executors prefetch.
+// registerDownloads also serves /v1/segments and /v1/ledgers, from which earlier versions' executors prefetch.
 func registerDownloads(server *gateway.Server, s *store, limit *bandwidthLimit) {
 	witnessSize := s.config.GetBulkWitnessSize(s.genesis)
 	handleBulk := func(pattern string, handler http.Handler) { server.HandleDownload(pattern, limit.wrap(handler)) }

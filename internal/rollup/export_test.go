@@ -28,7 +28,7 @@ func CreateDataDirectory(settings *Config, domain *protocol.Domain) error {
 
 func MakeLastBlockKey(epoch protocol.Uint64) []byte { return makeKey(prefixLastBlock, epoch) }
 
-// PruneEpochs prunes the store of a stopped node like the third release, which kept no checkpoints.
+// PruneEpochs prunes the store of a stopped node like arbiter 3, which kept no checkpoints.
 func PruneEpochs(settings *Config, domain *protocol.Domain, lastEpoch protocol.Uint64) error {
 	s, err := openStore(vfs.Default, string(settings.DataDir), &domain.Genesis, &settings.Chain)
 	if err != nil {

@@ -39,23 +39,23 @@ func TestSecondSoleNodeAcknowledgesNothingBeforeTheFirstSeal(t *testing.T) {
 		"two nodes of one arbiter acknowledge different withdrawals with one nonce")
 }
 
-// The thief forms a majority with each honest node in turn, and reverts its own directory in between.
+// The attacker forms a majority with each honest node in turn, and reverts its own directory in between.
 // Known issue KJ7.
 func TestStolenCertificateCannotForkTheChain(t *testing.T) {
-	g, thief, first, second := startGroup(t)
-	g.withdrawAt(thief, first, second)
+	g, attacker, first, second := startGroup(t)
+	g.withdrawAt(attacker, first, second)
 	second.stop()
-	thief.stop()
-	earlierDirectory := copyDirectory(t, thief)
-	g.startNodes(thief)
-	g.waitUntilReady(thief, first)
+	attacker.stop()
+	earlierDirectory := copyDirectory(t, attacker)
+	g.startNodes(attacker)
+	g.waitUntilReady(attacker, first)
 	acknowledged := startWithdrawal(t, first.Node)
 	first.stop()
-	thief.stop()
+	attacker.stop()
 
-	restoreDirectory(t, thief, earlierDirectory)
-	backuptest.AdoptDirectory(t, filepath.Join(string(thief.Config.DataDir), "log"))
-	g.startReady(thief, second)
+	restoreDirectory(t, attacker, earlierDirectory)
+	backuptest.AdoptDirectory(t, filepath.Join(string(attacker.Config.DataDir), "log"))
+	g.startReady(attacker, second)
 	rival, err := second.Client.StartWithdrawal(t.Context(), second.User, target, protocol.NewAmount(8))
 	knownissue.ExpectFailure(t, err == nil && rival.Withdrawal.Nonce == acknowledged.Withdrawal.Nonce,
 		"two honest nodes acknowledge different withdrawals with one nonce")
@@ -63,7 +63,7 @@ func TestStolenCertificateCannotForkTheChain(t *testing.T) {
 
 // c was cut off, b is rolled back, and the only node and replica that know of the sealed block are unreachable.
 // Known issue witness-1.
-func TestSealedBlockSurvivesARollbackWithoutAReachableWitness(t *testing.T) {
+func TestSealedBlockSurvivesARollbackWithoutAReachablePeer(t *testing.T) {
 	g, server, proxies := startSealingGroup(t)
 	a, b, c := g.members[0], g.members[1], g.members[2]
 	b.stop()

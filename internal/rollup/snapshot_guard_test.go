@@ -8,22 +8,22 @@ import (
 
 // A copied directory makes the honest node fetch the log from any ready peer.
 func TestNodeRefusesASnapshotThatContradictsItsCommittedBlocks(t *testing.T) {
-	g, honest, thief, other := startGroup(t)
+	g, honest, attacker, other := startGroup(t)
 	g.withdrawAt(honest, other)
 	g.requireHistory(honest, other)
 	for _, m := range g.members {
 		m.stop()
 	}
-	restoreDirectory(t, thief, t.TempDir())
-	peers := thief.Config.Replication.Peers
-	thief.Config.Replication.Peers = map[string]string{thief.name: peers[thief.name]}
-	g.startReady(thief)
+	restoreDirectory(t, attacker, t.TempDir())
+	peers := attacker.Config.Replication.Peers
+	attacker.Config.Replication.Peers = map[string]string{attacker.name: peers[attacker.name]}
+	g.startReady(attacker)
 	restoreDirectory(t, honest, copyDirectory(t, honest))
 	g.startNodes(honest)
 	waitForReadinessError(t, honest, "the snapshot contradicts")
 	waitForDisagreement(t, honest.runtime, true)
 
-	thief.stop()
+	attacker.stop()
 	g.startNodes(other)
 	other.WaitForEpoch(t, 0)
 	g.promoteNode(honest, group.Promotion{AcceptsDataLoss: true})

@@ -48,7 +48,7 @@ func (a *account) countExtraProposals() protocol.Uint64 {
 // versionsPerProposal counts the changes that a released proposal has made: its addition and its release.
 const versionsPerProposal = 2
 
-func (m *Machine) releaseProposal(a *account, c *claim) {
+func (m *Machine) removeProposal(a *account, c *claim) {
 	m.markDirty(a)
 	a.baseVersion += versionsPerProposal
 	a.proposals.noteEnded()
@@ -59,9 +59,9 @@ func (m *Machine) releaseProposal(a *account, c *claim) {
 	}
 }
 
-// releaseAllProposals removes the account from its pending claims.
+// removeAllProposals removes the account from its pending claims.
 // It returns those that are left with neither a backer nor a validity proof.
-func (m *Machine) releaseAllProposals(a *account) []*claim {
+func (m *Machine) removeAllProposals(a *account) []*claim {
 	m.markDirty(a)
 	unbacked := a.proposals.entries[:0]
 	for c := range filterPending(a.proposals.entries) {

@@ -24,7 +24,7 @@ func NewInternalCommand(domain *protocol.Domain, internal protocol.Internal) Com
 	return Command{Identified: domain.ComputeHashes(submission), Encoded: encoded}
 }
 
-// CheckSupported returns an error if the command raises the rule version beyond this release. A replica that finds
+// CheckSupported returns an error if the command raises the rule version beyond this version. A replica that finds
 // such a command committed must stop: it would reject what newer replicas accept.
 func (c *Command) CheckSupported() error {
 	if c.Internal == nil {

@@ -26,7 +26,7 @@ func (m *Machine) convictClaims(convicted []*claim, beneficiary protocol.Address
 	var unbacked [][]*claim
 	for _, c := range convicted {
 		for index, backer := range c.scanBackers(0) {
-			unbacked = append(unbacked, m.releaseAllProposals(backer))
+			unbacked = append(unbacked, m.removeAllProposals(backer))
 			m.eliminateAccount(backer, m.newEliminationRecord(c, int(index), beneficiary), m.rules.Parameters.Treasury)
 			result.EliminatedCount++
 		}
@@ -117,7 +117,7 @@ func (m *Machine) orphanSubtrees(claims []*claim) {
 // removeClaims ends those of the claims that are still pending, and returns their children.
 func (m *Machine) removeClaims(claims []*claim, status claimStatus) (children []*claim) {
 	// Which ended claims a claimSet holds depends on the last restart. Before version 4 they count towards the length
-	// of a batch nevertheless, because they do on the replicas of earlier releases.
+	// of a batch nevertheless, because they do on the replicas of earlier versions.
 	if m.hasVersion4() {
 		claims = slices.AppendSeq(make([]*claim, 0, len(claims)), filterPending(claims))
 	}

@@ -68,13 +68,13 @@ func TestFailureCaseRetriedOrCopiedProofPaysFirstBeneficiaryOnce(t *testing.T) {
 	h := newBondedHarness(t, "mallory")
 	wrong := h.makeWrong(h.genesis, 1, "x")
 	original := h.makeConviction(1, wrong)
-	copied := h.makeCommand("thief", protocol.Submission{ProveFault: original.ProveFault})
+	copied := h.makeCommand("attacker", protocol.Submission{ProveFault: original.ProveFault})
 	first := h.requireAccepted(h.makeProposal("mallory", wrong), copied)
 
 	h.requireRetry(first, copied)
 	h.requireRejected(protocol.ReasonNoFault, original)
 	require.Equal(t, protocol.NewAmount(testBond/2), h.sumPayouts("prover"))
-	require.Zero(t, h.sumPayouts("thief"))
+	require.Zero(t, h.sumPayouts("attacker"))
 }
 
 func TestFailureCaseSiblingAndValidityProofAfterResolution(t *testing.T) {

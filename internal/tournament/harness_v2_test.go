@@ -78,7 +78,7 @@ func (h *harness) replaceStolenExecutor(vanguards ...string) {
 
 // makeForgedValidityProof proves any claim, as the holder of an executor's key can.
 func (b *builder) makeForgedValidityProof(c *testClaim) Command {
-	receipts := makeReceipts(c, "thief")
+	receipts := makeReceipts(c, "attacker")
 	for index := range receipts {
 		receipts[index].PostRoot = toHash(c.roots[index+1])
 	}

@@ -62,7 +62,7 @@ func (a Archive) readHeader() header {
 	return header{version: version, genesisHash: a.domain.GenesisHash, expiryEpoch: 1}
 }
 
-// CheckFormat returns an error unless the store is empty, or has this genesis and a rule version of this release.
+// CheckFormat returns an error unless the store is empty, or has this genesis and a rule version of this version.
 func (a Archive) CheckFormat() error {
 	if data := a.reader.Get(tableHeader.makeKey()); len(data) >= numberSize {
 		if err := checkVersionSupported(decodeNumber(data)); err != nil {

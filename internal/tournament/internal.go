@@ -43,7 +43,7 @@ func (m *Machine) applyInternal(command *Command, result *protocol.Result) {
 	}
 }
 
-// checkRuleVersion rejects a version that this release lacks. A replica must stop before it applies such a command:
+// checkRuleVersion rejects a version that this version lacks. A replica must stop before it applies such a command:
 // see Command.CheckSupported.
 func (m *Machine) checkRuleVersion(version protocol.Uint64) error {
 	if version <= m.rules.RuleVersion {

@@ -47,7 +47,7 @@ func TestReplayRefusesABackdatedActionOfFormerGovernors(t *testing.T) {
 	parameters := d.Domain.GetInitialParameters()
 	parameters.Governors = toAddresses("successor")
 	approval := protocol.Governance{Number: 2}
-	approval.SignerSets = []protocol.SignerSet{{Version: 1, Signers: toAddresses("thief")}}
+	approval.SignerSets = []protocol.SignerSet{{Version: 1, Signers: toAddresses("attacker")}}
 	const nowMs = 1 << 40
 	history := []protocol.GovernanceRecord{
 		{Governance: *d.SignGovernance(protocol.Governance{Number: 1, Change: &parameters}).Governance},

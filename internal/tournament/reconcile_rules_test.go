@@ -93,7 +93,7 @@ func TestRestoreUndoesNoRuleAndNoRelease(t *testing.T) {
 func TestRestoreRefusesARecordWithAlteredRules(t *testing.T) {
 	h, backups := writeGovernedHistory(t)
 	for name, alter := range map[string]func(*protocol.BridgeRecord){
-		"forged action":  func(r *protocol.BridgeRecord) { r.Governance[1].Change.Executors[0] = toAddress("thief") },
+		"forged action":  func(r *protocol.BridgeRecord) { r.Governance[1].Change.Executors[0] = toAddress("other") },
 		"future version": func(r *protocol.BridgeRecord) { r.RuleVersion = protocol.LatestRuleVersion + 1 },
 		"double release": func(r *protocol.BridgeRecord) {
 			r.Releases = append(r.Releases, protocol.ReleaseRecord{Number: 2, Release: r.Releases[0].Release})

@@ -29,7 +29,7 @@ func NewContinuedState(domain *protocol.Domain) *MemoryStore {
 func (m *Machine) checkRelease(command *Command) error {
 	release := command.Release
 	if release.Proof != nil && !m.hasVersion3() {
-		// This keeps the proof out of the log, in which a replica of the previous release could not decode it.
+		// This keeps the proof out of the log, in which a replica of the previous version could not decode it.
 		return protocol.Errorf(protocol.ReasonRuleVersion,
 			"a release's proof requires rule version 3, but version %d is in force", m.rules.RuleVersion)
 	}

@@ -49,7 +49,7 @@ func TestBatchWithOneInvalidReleaseHasNoEffect(t *testing.T) {
 	h := newVersion3Harness(t, withVersion5)
 	releases := h.resolveWithdrawals(3)
 	for reason, change := range map[protocol.Reason]func(*protocol.Release){
-		protocol.ReasonInvalidProof:    func(r *protocol.Release) { r.Target = toAddress("thief") },
+		protocol.ReasonInvalidProof:    func(r *protocol.Release) { r.Target = toAddress("attacker") },
 		protocol.ReasonEpochUnresolved: func(r *protocol.Release) { r.Epoch = 2 },
 		protocol.ReasonUnauthorized:    func(r *protocol.Release) { r.Proof, r.Imported = nil, true },
 	} {

@@ -86,7 +86,7 @@ func (m *Machine) endClaim(c *claim, status claimStatus) {
 	c.status = status
 	if c.backerCount > 0 {
 		for _, backer := range c.scanBackers(0) {
-			m.releaseProposal(backer, c)
+			m.removeProposal(backer, c)
 		}
 		c.backerCount = 0
 	}

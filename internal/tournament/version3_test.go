@@ -117,7 +117,7 @@ func TestReleaseNeedsAProofOfItsOwnWithdrawal(t *testing.T) {
 		"no proof":      func(r *protocol.Release) { r.Proof = nil },
 		"another proof": func(r *protocol.Release) { r.Proof = releases[1].Proof },
 		"another root":  func(r *protocol.Release) { *r = unresolved[40] },
-		"target":        func(r *protocol.Release) { r.Target = toAddress("thief") },
+		"target":        func(r *protocol.Release) { r.Target = toAddress("attacker") },
 		"value":         func(r *protocol.Release) { r.Value = protocol.NewAmount(8) },
 		"padding": func(r *protocol.Release) {
 			r.Proof = new(*r.Proof)

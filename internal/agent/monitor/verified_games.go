@@ -9,7 +9,7 @@ import (
 	"arbiter/internal/platform/statefile"
 )
 
-// gameRecordVersion is 1 for the record of release 4, which l1.GameProgress also decodes.
+// gameRecordVersion is 1 for the record of arbiter 4, which l1.GameProgress also decodes.
 const gameRecordVersion = 2
 
 // gameRecord keeps a watcher's progress across restarts. findProblem and saveProgress each have a goroutine, so that

@@ -65,7 +65,7 @@ func (w *workload) sampleProvers(ctx context.Context) (stop func() map[int]prove
 	}
 }
 
-// readProverRun fails for a prover that is stopped, is paused or runs the previous release.
+// readProverRun fails for a prover that is stopped, is paused or runs the previous version.
 func readProverRun(ctx context.Context, process *devnet.Process, run proverRun) (_ proverRun, failures error) {
 	ctx, cancel := context.WithTimeout(ctx, jobSampleInterval)
 	defer cancel()

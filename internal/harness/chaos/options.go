@@ -41,7 +41,7 @@ type Options struct {
 	WorkerCount int
 	// Binary is the arbiter program, which runs every service but the replicas.
 	Binary string
-	// OldBinary, if set, is the arbiter program of the previous release. It creates the deployment and runs every
+	// OldBinary, if set, is the arbiter program of the previous version. It creates the deployment and runs every
 	// process at first.
 	OldBinary string
 	// HostCommand, followed by "--config FILE", starts a process that calls RunHost. Its program also has the

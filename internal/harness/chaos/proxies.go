@@ -18,7 +18,7 @@ import (
 const anyLoopbackPort = deployment.Loopback + ":0"
 
 // replaceInConfig replaces text in the configuration file of a process. Unlike deployment.EditConfig it adds no key,
-// so the previous release can still read a file that it wrote.
+// so the previous version can still read a file that it wrote.
 func replaceInConfig(process *devnet.Process, old, replacement string) error {
 	path := process.GetConfigPath()
 	content, err := os.ReadFile(path)

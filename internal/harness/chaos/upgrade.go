@@ -15,12 +15,12 @@ import (
 	"arbiter/protocol"
 )
 
-// mixedVersionKinds need no simulated disk, which a replica of the previous release does not have.
+// mixedVersionKinds need no simulated disk, which a replica of the previous version does not have.
 var mixedVersionKinds = []string{
 	"kill", "pause", "partition", "one_way_partition", "quorum_loss", "wiped_disk", "old_disk", "leadership_transfer",
 }
 
-// createOldDeployment runs the previous release's init, so that every file starts in that release's format.
+// createOldDeployment runs the previous version's init, so that every file starts in that release's format.
 func createOldDeployment(ctx context.Context, options Options) error {
 	timing := options.getTiming()
 	created, err := devnet.Initialize(ctx, options.OldBinary, options.Directory, map[string]any{
@@ -36,7 +36,7 @@ func createOldDeployment(ctx context.Context, options Options) error {
 	return created.Close()
 }
 
-// getCommand returns the command that runs a process in this release.
+// getCommand returns the command that runs a process in this version.
 func (c *cluster) getCommand(process *devnet.Process) []string {
 	program := []string{c.options.Binary, string(process.Service)}
 	if process.Service == deployment.Node {
@@ -45,7 +45,7 @@ func (c *cluster) getCommand(process *devnet.Process) []string {
 	return slices.Concat(program, []string{"--config", process.GetConfigPath()})
 }
 
-// requestTransfer makes target the leader. The releases have different admin APIs, so it runs the previous release's
+// requestTransfer makes target the leader. The releases have different admin APIs, so it runs the previous version's
 // command until a voter is upgraded.
 func (c *cluster) requestTransfer(ctx context.Context, target *host) error {
 	isUpgraded := func(voter *host) bool { return voter.Command[0] != c.options.OldBinary }
@@ -60,7 +60,7 @@ func (c *cluster) requestTransfer(ctx context.Context, target *host) error {
 	return nil
 }
 
-// upgradeProcesses moves one process at a time to this release, in a random order and with a fault before each. The
+// upgradeProcesses moves one process at a time to this version, in a random order and with a fault before each. The
 // rollup nodes move together, because the two releases replicate the chain differently.
 func (i *injector) upgradeProcesses() {
 	staged, err := i.StageConfigs(func() error {

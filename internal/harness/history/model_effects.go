@@ -172,7 +172,7 @@ func (m *model) eliminateAccount(address protocol.Address, receipt protocol.Rece
 			func(backer protocol.Address) bool { return backer == address },
 		)
 		backed.eliminatedBackers = append(backed.eliminatedBackers, address)
-		m.releaseProposal(address, backed)
+		m.removeProposal(address, backed)
 		if len(backed.backers) == 0 && !backed.proven {
 			m.removeClaim(backed, protocol.StatusCancelled)
 		}
@@ -190,7 +190,7 @@ func (m *model) addPayout(kind protocol.PayoutKind, source, recipient protocol.A
 	m.addEvent(protocol.Event{Kind: protocol.EventPaid, Account: recipient, Amount: amount})
 }
 
-func (m *model) releaseProposal(backer protocol.Address, backed *claim) {
+func (m *model) removeProposal(backer protocol.Address, backed *claim) {
 	m.proposalCount--
 	m.getAccount(backer).version++
 	delete(m.getAccount(backer).proposals, backed)
@@ -199,7 +199,7 @@ func (m *model) releaseProposal(backer protocol.Address, backed *claim) {
 // closeClaim ends a pending claim and releases its backers.
 func (m *model) closeClaim(closed *claim, status protocol.ClaimStatus) {
 	for _, backer := range closed.backers {
-		m.releaseProposal(backer, closed)
+		m.removeProposal(backer, closed)
 	}
 	closed.status = status
 	closed.backers = nil

@@ -1,4 +1,4 @@
-// Command prebuild builds geth, op-geth and the earlier releases into the user's cache directory, unless they are
+// Command prebuild builds geth, op-geth and the earlier versions into the user's cache directory, unless they are
 // there, and links them into the directory that its argument names. The tests then need neither the time nor the
 // network for those builds.
 package main

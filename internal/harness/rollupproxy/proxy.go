@@ -35,7 +35,7 @@ type Faults struct {
 	IsSerial bool
 	// HidesEpochs answers rollup_getEpochs with "method not found", as op-node does.
 	HidesEpochs bool
-	// HidesTraces answers opstack.TracePath with HTTP 404, as a node of an earlier release does.
+	// HidesTraces answers opstack.TracePath with HTTP 404, as a node of an earlier version does.
 	HidesTraces bool
 	// ForbidsEpochs answers a request that contains rollup_getEpochs with HTTP 403.
 	ForbidsEpochs bool

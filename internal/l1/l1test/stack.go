@@ -18,7 +18,7 @@ import (
 //go:embed testdata
 var artifactFiles embed.FS
 
-// LoadArtifact returns a contract of contracts/test, or one of an earlier release if name is COMMIT/CONTRACT.
+// LoadArtifact returns a contract of contracts/test, or one of an earlier version if name is COMMIT/CONTRACT.
 func LoadArtifact(t *testing.T, name string) *l1.Artifact {
 	encoded, err := artifactFiles.ReadFile("testdata/" + name + ".json")
 	require.NoError(t, err)

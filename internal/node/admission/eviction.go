@@ -26,8 +26,8 @@ func (s *Session) ReserveMemory(byteCount int) {
 	}
 }
 
-// ReleaseMemory reverses ReserveMemory, and counts as progress.
-func (s *Session) ReleaseMemory(byteCount int) {
+// FreeMemory reverses ReserveMemory, and counts as progress.
+func (s *Session) FreeMemory(byteCount int) {
 	if s.entry.AddHeldBytes(-byteCount)+byteCount >= sessionWindowBytes {
 		s.wakeReader()
 	}

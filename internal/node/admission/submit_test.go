@@ -172,11 +172,11 @@ func TestErrorOrder(t *testing.T) {
 
 func TestCachedReceiptDoesNotValidateChangedCopy(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
-		thief, faulty := protocol.GenerateSigner(), h.GenerateFaultyChild(h.genesis)
+		attacker, faulty := protocol.GenerateSigner(), h.GenerateFaultyChild(h.genesis)
 		proof := h.SignFaultProof(protocol.GenerateSigner(), h.correct, faulty.ID)
 		require.Equal(t, counts{protocol.ReasonNoFault: 1}, h.submitConcurrently(proof))
 		h.applySubmissions(h.SignProposal(h.bondIdentity(), faulty, 0))
-		proof.ProveFault.Receipt.Beneficiary = thief.Address()
-		require.Equal(t, counts{protocol.ReasonInvalidReceipt: 1}, h.submitConcurrently(h.Sign(thief, *proof)))
+		proof.ProveFault.Receipt.Beneficiary = attacker.Address()
+		require.Equal(t, counts{protocol.ReasonInvalidReceipt: 1}, h.submitConcurrently(h.Sign(attacker, *proof)))
 	})
 }

@@ -28,8 +28,8 @@ type call struct {
 	duration prometheus.Observer
 }
 
-// finish sets the reply. It does not block, and leaves the encoding of a small result to the transport.
-func (c *call) finish(result any, err error) {
+// completeCall sets the reply. It does not block, and leaves the encoding of a small result to the transport.
+func (c *call) completeCall(result any, err error) {
 	if c.duration != nil {
 		c.duration.Observe(time.Since(c.exchange.receivedAt).Seconds())
 	}
@@ -42,7 +42,7 @@ func (c *call) finish(result any, err error) {
 // reject finishes a call that counts as junk. Even an error is a job, because writing it has a cost.
 func (c *call) reject(err error) {
 	c.session.RecordJunk()
-	c.session.Schedule(admission.KindDecode, cost.Request, func() { c.finish(nil, err) })
+	c.session.Schedule(admission.KindDecode, cost.Request, func() { c.completeCall(nil, err) })
 }
 
 func (c *call) isBatchFull() bool { return c.exchange.resultBytes.Load() > MaxBatchResultBytes }
@@ -59,7 +59,7 @@ func (c *call) addResultBytes(byteCount int, extraCost time.Duration) {
 // finishQuery runs a query whose result has a bounded size. It must be called from a job.
 func (c *call) finishQuery(query func() (any, error)) {
 	if c.isBatchFull() {
-		c.finish(nil, errBatchResultTooLarge)
+		c.completeCall(nil, errBatchResultTooLarge)
 		return
 	}
 	var encoded json.RawMessage
@@ -68,7 +68,7 @@ func (c *call) finishQuery(query func() (any, error)) {
 		encoded, err = json.Marshal(result)
 	}
 	c.addResultBytes(len(encoded), cost.Multiply(len(encoded), cost.JSONByte))
-	c.finish(encoded, err)
+	c.completeCall(encoded, err)
 }
 
 // answerLocally schedules a query without a read barrier.
@@ -80,7 +80,7 @@ func (c *call) answerLocally(estimate time.Duration, query func() (any, error)) 
 func (c *call) scheduleAfterBarrier(scope admission.Scope, estimate time.Duration, run func()) {
 	c.session.ScheduleAfterBarrier(scope, c.work, estimate, func(err error) {
 		if err != nil {
-			c.finish(nil, err)
+			c.completeCall(nil, err)
 		} else {
 			run()
 		}

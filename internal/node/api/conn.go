@@ -78,7 +78,7 @@ func (c *sessionConn) Read(data []byte) (int, error) {
 // Write fails only if the client accepts no chunk for transferTimeout, so a slow link never causes a restart.
 func (c *sessionConn) Write(data []byte) (int, error) {
 	c.session.ReserveMemory(blockedWriteBytes)
-	defer c.session.ReleaseMemory(blockedWriteBytes)
+	defer c.session.FreeMemory(blockedWriteBytes)
 	writtenBytes := 0
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		if err := c.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {

@@ -23,12 +23,12 @@ var getDescription = sync.OnceValues(func() (json.RawMessage, error) {
 func discoverMethods(c *call, _ *noParams) error {
 	c.session.Schedule(c.work, cost.Request, func() {
 		if c.isBatchFull() {
-			c.finish(nil, errBatchResultTooLarge)
+			c.completeCall(nil, errBatchResultTooLarge)
 			return
 		}
 		description, err := getDescription()
 		c.addResultBytes(len(description), cost.Multiply(len(description), cost.RawByte))
-		c.finish(description, err)
+		c.completeCall(description, err)
 	})
 	return nil
 }

@@ -33,7 +33,7 @@ type exchange struct {
 	session *admission.Session
 	// socket is nil for HTTP.
 	socket *socket
-	// deliver runs once all replies are set, and must not block. The transport then calls releaseMemory.
+	// deliver runs once all replies are set, and must not block. The transport then calls freeMemory.
 	deliver func(*exchange)
 
 	// messageBytes is the expected size of the message until it has been read, and then its size.
@@ -55,7 +55,7 @@ func (e *exchange) reserveMemory(byteCount int) {
 	e.session.ReserveMemory(byteCount)
 }
 
-func (e *exchange) releaseMemory() { e.session.ReleaseMemory(int(e.reservedBytes.Swap(0))) }
+func (e *exchange) freeMemory() { e.session.FreeMemory(int(e.reservedBytes.Swap(0))) }
 
 // appendResponse may be called once. It drops the results, so that a blocked write holds only one copy of them.
 func (e *exchange) appendResponse(buffer []byte) []byte {
@@ -103,7 +103,7 @@ func (e *exchange) receiveMessage(reader io.Reader, isBinary bool) error {
 	e.session.RecordRequest(len(data))
 	switch {
 	case errors.Is(err, errMessageTooLarge):
-		e.releaseMemory()
+		e.freeMemory()
 		e.newOnlyCall(jsonrpc.FindID(data, isBinary)).reject(err)
 	case err != nil:
 		return err

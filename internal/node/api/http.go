@@ -79,7 +79,7 @@ type chargingWriter struct {
 func (w chargingWriter) Write(data []byte) (int, error) {
 	// The file server holds a buffer of one chunk while it waits.
 	w.session.ReserveMemory(fileChunkBytes)
-	defer w.session.ReleaseMemory(fileChunkBytes)
+	defer w.session.FreeMemory(fileChunkBytes)
 	writtenBytes := 0
 	for chunk := range slices.Chunk(data, fileChunkBytes) {
 		estimate := cost.SocketCall + cost.Multiply(len(chunk), cost.RawByte)
@@ -138,7 +138,7 @@ func (r bodyReader) Read(data []byte) (int, error) {
 
 func (s *server) serveRPC(writer http.ResponseWriter, request *http.Request) {
 	e, waitForReplies := s.newHTTPExchange(request)
-	defer e.releaseMemory()
+	defer e.freeMemory()
 	e.declaredBytes = int(min(request.ContentLength, MaxMessageBytes))
 	e.messageBytes = min(e.declaredBytes, maxHeaderBytes)
 	if request.ContentLength > MaxMessageBytes {
@@ -170,7 +170,7 @@ func (s *server) serveRoot(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	e, waitForReplies := s.newHTTPExchange(request)
-	defer e.releaseMemory()
+	defer e.freeMemory()
 	selector := EpochSelector{epoch: protocol.Uint64(epoch), isLatest: !isNumber}
 	if getRoot(e.newOnlyCall(jsonrpc.NullID), &rootParams{Epoch: selector}) != nil || !waitForReplies() {
 		return

@@ -76,14 +76,16 @@ func submitBinary(c *call, encoded []byte) {
 		submission, err = protocol.DecodeSubmission(encoded)
 	}
 	if err != nil {
-		c.exchange.releaseMemory()
+		c.exchange.freeMemory()
 		c.reject(err)
 		return
 	}
 	c.session.Submit(submission, encoded, c.finishSubmission)
 }
 
-func (c *call) finishSubmission(outcome tournament.Outcome) { c.finish(&outcome.Result, outcome.Err) }
+func (c *call) finishSubmission(outcome tournament.Outcome) {
+	c.completeCall(&outcome.Result, outcome.Err)
+}
 
 func getChallenge(c *call, _ *noParams) error {
 	c.answerLocally(cost.Request, func() (any, error) { return c.session.GetChallenge(), nil })

@@ -58,7 +58,7 @@ func answerPage[T any](c *call, params pageParams, readChunk chunkReader[T]) {
 	limit := min(builder.remainingCount, firstChunkLength)
 	c.scheduleAfterBarrier(admission.ScopeState, estimateChunk(limit), func() {
 		if c.isBatchFull() {
-			c.finish(nil, errBatchResultTooLarge)
+			c.completeCall(nil, errBatchResultTooLarge)
 		} else {
 			builder.appendChunk(limit)
 		}
@@ -81,7 +81,7 @@ func (b *pageBuilder[T]) appendChunk(limit int) {
 		array, err = json.Marshal(chunk.Items)
 	}
 	if err != nil {
-		c.finish(nil, err)
+		c.completeCall(nil, err)
 		return
 	}
 	if len(chunk.Items) > 0 {
@@ -96,7 +96,7 @@ func (b *pageBuilder[T]) appendChunk(limit int) {
 	b.remainingCount -= limit
 	isComplete := chunk.Next == nil || b.remainingCount == 0
 	if isComplete || hasReachedScanLimit || c.isBatchFull() || c.session.IsContended(c.work) {
-		c.finish(appendPageSuffix(b.encoded, chunk.Next), nil)
+		c.completeCall(appendPageSuffix(b.encoded, chunk.Next), nil)
 		return
 	}
 	b.cursor = *chunk.Next

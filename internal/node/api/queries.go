@@ -89,7 +89,7 @@ func getDivergences(c *call, params *divergencesParams) error {
 		divergences = append(divergences, chunk...)
 		switch {
 		case err != nil || chunk == nil:
-			c.finish(nil, err)
+			c.completeCall(nil, err)
 		case len(remaining) > 0:
 			c.session.Schedule(c.work, estimate, compareChunk)
 		default:

@@ -60,16 +60,16 @@ func finishWithRoot(c *call, selector EpochSelector) {
 		selector.epoch = resolvedEpoch
 	}
 	if err != nil || selector.epoch > resolvedEpoch {
-		c.finish(nil, err)
+		c.completeCall(nil, err)
 		return
 	}
 	c.server.roots.readItems(c.session, c.work, selector.epoch, 1, func(roots []json.RawMessage, err error) {
 		if err != nil {
-			c.finish(nil, err)
+			c.completeCall(nil, err)
 			return
 		}
 		c.addResultBytes(len(roots[0]), 0)
-		c.finish(roots[0], nil)
+		c.completeCall(roots[0], nil)
 	})
 }
 
@@ -90,10 +90,10 @@ func finishWithRoots(c *call, params pageParams) {
 	resolvedEpoch := c.server.getResolvedEpoch()
 	switch {
 	case c.isBatchFull():
-		c.finish(nil, errBatchResultTooLarge)
+		c.completeCall(nil, errBatchResultTooLarge)
 		return
 	case params.Cursor > resolvedEpoch:
-		c.finish(appendPageSuffix([]byte(pagePrefix), nil), nil)
+		c.completeCall(appendPageSuffix([]byte(pagePrefix), nil), nil)
 		return
 	}
 	count := min(params.getLimit(), maxLoadCount, int(resolvedEpoch-params.Cursor+1))
@@ -107,6 +107,6 @@ func finishWithRoots(c *call, params pageParams) {
 		}
 		page := appendPageSuffix(appendElements([]byte(pagePrefix), roots...), next)
 		c.addResultBytes(len(page), cost.Multiply(len(page), cost.RawByte))
-		c.finish(page, err)
+		c.completeCall(page, err)
 	})
 }

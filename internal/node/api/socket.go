@@ -88,7 +88,7 @@ func sendResponse(e *exchange) {
 
 // finishWrite starts the exchange's subscriptions, whose first notification must follow the response.
 func (e *exchange) finishWrite() {
-	e.releaseMemory()
+	e.freeMemory()
 	for _, added := range e.subscriptions {
 		added.scheduleUpdate()
 	}

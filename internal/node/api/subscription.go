@@ -202,7 +202,7 @@ func (s *subscription) sendNotifications(results []json.RawMessage, resume func(
 		}
 	}
 	messages[len(messages)-1].Done = func() {
-		session.ReleaseMemory(heldBytes)
+		session.FreeMemory(heldBytes)
 		resume()
 	}
 	s.socket.conn.Send(messages...)

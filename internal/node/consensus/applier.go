@@ -110,7 +110,7 @@ func (a *applier) applyBatch(entries []*raftpb.Entry) error {
 	}
 	a.publishState(applied)
 	for _, result := range a.results {
-		a.pending.finish(result.id, result.value, result.err)
+		a.pending.completeRequest(result.id, result.value, result.err)
 	}
 	return nil
 }

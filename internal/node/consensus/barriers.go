@@ -161,21 +161,21 @@ func (b *barriers) confirm(answer raft.ReadState) {
 			pending.index = min(pending.index, answer.Index)
 		}
 	}
-	b.releaseApplied()
+	b.completeApplied()
 }
 
 func (b *barriers) advance(scope BarrierScope, index uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.currentIndexes[scope] = index
-	b.releaseApplied()
+	b.completeApplied()
 }
 
-func (b *barriers) releaseApplied() {
+func (b *barriers) completeApplied() {
 	for len(b.sent) > 0 && b.sent[0].index != 0 && b.sent[0].index <= b.currentIndexes[ScopeState] {
 		b.completedAt.Store(int64(b.sent[0].sentAt))
 		b.firstCompletedIndex.CompareAndSwap(0, b.currentIndexes[ScopeState])
-		b.releaseOldest(nil)
+		b.completeOldest(nil)
 	}
 	for _, pending := range b.sent {
 		if pending.index != 0 && pending.index <= b.currentIndexes[ScopePartial] {
@@ -184,7 +184,7 @@ func (b *barriers) releaseApplied() {
 	}
 }
 
-func (b *barriers) releaseOldest(err error) {
+func (b *barriers) completeOldest(err error) {
 	b.sent[0].release(ScopeState, err)
 	b.sent = b.sent[1:]
 }
@@ -196,9 +196,9 @@ func (b *barriers) expire(now time.Duration) {
 	for len(b.sent) > 0 {
 		switch age := now - b.sent[0].sentAt; {
 		case b.sent[0].index == 0 && age > b.quorumTimeout:
-			b.releaseOldest(ErrNoQuorum)
+			b.completeOldest(ErrNoQuorum)
 		case age > b.getApplyTimeout():
-			b.releaseOldest(errCatchingUp)
+			b.completeOldest(errCatchingUp)
 		default:
 			return
 		}
@@ -213,6 +213,6 @@ func (b *barriers) close() {
 		b.sent = append(b.sent, b.next)
 	}
 	for len(b.sent) > 0 {
-		b.releaseOldest(ErrIncarnationEnded)
+		b.completeOldest(ErrIncarnationEnded)
 	}
 }

@@ -23,8 +23,8 @@ var (
 type laggingError struct {
 	sourceID       uint64
 	compactedIndex uint64
-	// unconsulted is the ended incarnation if that has not asked its witnesses, and otherwise nil.
-	unconsulted *Incarnation
+	// unqueried is the ended incarnation if that has not asked its peers, and otherwise nil.
+	unqueried *Incarnation
 }
 
 func (e *laggingError) Error() string {
@@ -37,10 +37,10 @@ func (s *supervisor) catchUp(ctx context.Context, lagging *laggingError, state r
 	if source == nil {
 		return errNoSnapshotSource
 	}
-	var consultation sync.WaitGroup
-	if lagging.unconsulted != nil {
+	var peerQuery sync.WaitGroup
+	if lagging.unqueried != nil {
 		// The end of the incarnation has cancelled its absence checks, so their results count for nothing.
-		consultation.Go(func() { lagging.unconsulted.askWitnesses(ctx, nil) })
+		peerQuery.Go(func() { lagging.unqueried.queryRollbackPeers(ctx, nil) })
 	}
 	staging, err := s.downloadSnapshot(ctx, source, peerapi.SnapshotRequest{MinIndex: lagging.compactedIndex}, lagging)
 	var position storage.Position
@@ -48,12 +48,12 @@ func (s *supervisor) catchUp(ctx context.Context, lagging *laggingError, state r
 		defer staging.Close()
 		position = staging.GetSnapshot().Position
 	}
-	// The commit replaces the log by which a witness recognizes a rollback.
-	consultation.Wait()
-	if lagging.unconsulted != nil {
-		err = cmp.Or(s.concludeConsultation(ctx, lagging.unconsulted), err)
+	// The commit replaces the log by which a peer recognizes a rollback.
+	peerQuery.Wait()
+	if lagging.unqueried != nil {
+		err = cmp.Or(s.concludePeerQuery(ctx, lagging.unqueried), err)
 		// Nobody has elected the source. A voter that has answered late can have a later term than the source's fork.
-		if _, latest := lagging.unconsulted.findLatestVoter(); err == nil && latest.Term > position.Term {
+		if _, latest := lagging.unqueried.findLatestVoter(); err == nil && latest.Term > position.Term {
 			err = errOutdatedSource
 		}
 	}
@@ -73,14 +73,14 @@ func (s *supervisor) catchUp(ctx context.Context, lagging *laggingError, state r
 	})
 }
 
-// concludeConsultation follows askWitnesses on an ended incarnation. It fails unless the directory is trusted.
-func (s *supervisor) concludeConsultation(ctx context.Context, ended *Incarnation) error {
+// concludePeerQuery follows queryRollbackPeers on an ended incarnation. It fails unless the directory is trusted.
+func (s *supervisor) concludePeerQuery(ctx context.Context, ended *Incarnation) error {
 	if rollback := ended.reportedRollback.Load(); rollback != nil {
 		s.untrustedReason = *rollback
 		s.dependencies.publisher.discardState()
 		return errors.Join(*rollback, s.saveUntrustedReason())
 	}
-	s.hasConsultedWitnesses = ctx.Err() == nil
+	s.hasQueriedPeers = ctx.Err() == nil
 	return ctx.Err()
 }
 

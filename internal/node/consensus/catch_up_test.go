@@ -107,7 +107,7 @@ func TestVoterReceivesOnlyWhatItLacksAcrossInterruptions(t *testing.T) {
 			lagging.updateManifest(func(manifest *storage.Manifest) { manifest.UntrustedReason = untrustedReason })
 			cluster.startNodes()
 			lagging.requireAllItems()
-			// An interruption loses at most the record that it cuts in each lane.
+			// An interruption loses at most the record that it cuts in each stream.
 			require.InEpsilon(t, 1.25*lackingSize, receivedSize.Load(), 0.2)
 		})
 	}
@@ -150,14 +150,14 @@ func TestVoterCountsTowardNoMajorityBeforeItHasCaughtUp(t *testing.T) {
 	})
 }
 
-func TestDownloadOverlapsTheWaitForAnAbsentWitness(t *testing.T) {
+func TestDownloadOverlapsTheWaitForAnAbsentPeer(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
-		leader, other, lagging := prepareSlowSnapshot(t, witnessRetryDuration, new(atomic.Int64))
+		leader, other, lagging := prepareSlowSnapshot(t, peerQueryRetryDuration, new(atomic.Int64))
 		other.stop()
 		start := time.Now()
 		lagging.start()
 		leader.commit()
-		require.Less(t, time.Since(start), witnessRetryDuration*3/2)
+		require.Less(t, time.Since(start), peerQueryRetryDuration*3/2)
 	})
 }
 

@@ -89,8 +89,8 @@ func (h *hashHistory) add(position storage.Position) {
 	h.positions[position.Index%hashHistoryLength] = position
 }
 
-// find returns the zero position if the index is not recent.
-func (h *hashHistory) find(index uint64) storage.Position {
+// findPosition returns the zero position if the index is not recent.
+func (h *hashHistory) findPosition(index uint64) storage.Position {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if position := h.positions[index%hashHistoryLength]; position.Index == index {

@@ -11,7 +11,7 @@ import (
 // before that.
 //
 // Raft ignores RejectHint in requests. A leader's appends and heartbeats carry its uptime there, and a proposal its
-// deadline on that clock. Earlier releases send 0, which means no deadline.
+// deadline on that clock. Earlier versions send 0, which means no deadline.
 
 // lifetimePerByte extends a proposal's lifetime for its own bytes and those that are queued before it, at 2 MB/s.
 const lifetimePerByte = 500 * time.Nanosecond

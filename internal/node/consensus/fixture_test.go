@@ -106,8 +106,8 @@ type testNode struct {
 	editHandlers func(*peerapi.Handlers)
 	// checksCallers makes the server of the next start apply CheckCertificate.
 	checksCallers bool
-	// reportsEarlierRelease makes the node's status deny that it answers probes.
-	reportsEarlierRelease atomic.Bool
+	// reportsEarlierVersion makes the node's status deny that it answers probes.
+	reportsEarlierVersion atomic.Bool
 	// socket keeps the address while the host is stopped.
 	socket *memnet.Socket
 	stop   func()
@@ -199,7 +199,7 @@ func (n *testNode) start() {
 	handlers := n.GetPeerHandlers()
 	handlers.AnswerPing = func(name string, caller peerapi.Status) (peerapi.Status, error) {
 		status, err := n.service.answerPing(name, caller)
-		status.AnswersProbes = status.AnswersProbes && !n.reportsEarlierRelease.Load()
+		status.AnswersProbes = status.AnswersProbes && !n.reportsEarlierVersion.Load()
 		return status, err
 	}
 	if n.editHandlers != nil {

@@ -30,7 +30,7 @@ func contradictsLog(log *raftlog.Log, commitIndex, index, term uint64) bool {
 // For a fork beyond the hash history, that is a position without a term or a hash, which equals no state.
 func (n *Incarnation) findComparable(theirs storage.Position) storage.Position {
 	appliedIndex := n.GetState().Index
-	ours := n.hashes.find(min(appliedIndex, theirs.Index))
+	ours := n.hashes.findPosition(min(appliedIndex, theirs.Index))
 	if ours.Index == 0 && contradictsLog(n.store.Log, appliedIndex, theirs.Index, theirs.Term) {
 		ours.Index = theirs.Index
 	}

@@ -15,7 +15,7 @@
 //     was rolled back with its volume is reported by any peer that had seen it further ahead, in the handshake that
 //     precedes every stream (findRollback). In either case the member runs no Raft node. Before its first Raft
 //     message it asks every peer that is reachable once a majority is, and every voter if its directory has never
-//     taken part in an election (supervisor.consultWitnesses).
+//     taken part in an election (supervisor.queryPeersForRollback).
 //  3. It returns only with a snapshot that follows an entry which was proposed after it stopped, and which a majority
 //     without it committed (supervisor.recoverFromMajority). That majority intersects every earlier one in a member
 //     that did not forget, so the snapshot has every entry that the forgotten acknowledgements helped to commit. The
@@ -29,7 +29,7 @@
 // Step 2 misses the rollback of a whole volume while no reachable peer has seen the member since that image. The
 // reachable disks are then identical to those after a crash, from which the group must continue. A member that
 // returns with the lost entries finds its state hash in the minority, and keeps that state on disk for the operator.
-// A group with a witness outside itself narrows that case with Options.CanCampaign.
+// A group with a record outside itself narrows that case with Options.CanCampaign.
 //
 // # Lock order
 //

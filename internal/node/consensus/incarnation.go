@@ -34,10 +34,10 @@ type Incarnation struct {
 	view     *leaderView
 	// initialCommitIndex is the commit index that was on disk at the start.
 	initialCommitIndex uint64
-	// reportedRollback is the first credible report of a witness, which can arrive after the incarnation's end.
+	// reportedRollback is the first credible report of a peer, which can arrive after the incarnation's end.
 	reportedRollback atomic.Pointer[error]
-	// hasConsultedWitnesses is set once the member may exchange Raft messages.
-	hasConsultedWitnesses atomic.Bool
+	// hasQueriedPeers is set once the member may exchange Raft messages.
+	hasQueriedPeers atomic.Bool
 	// rollbackReporters holds the name of each non-voting replica whose report of a rollback has been logged.
 	rollbackReporters sync.Map
 }
@@ -85,8 +85,8 @@ func (s *supervisor) runIncarnation(ctx context.Context, store *storage.Store, e
 	if err := n.recordBoot(nonce); err != nil {
 		return err
 	}
-	defer func() { s.hasConsultedWitnesses = s.hasConsultedWitnesses || n.hasConsultedWitnesses.Load() }()
-	if err := s.consultWitnesses(n); err != nil {
+	defer func() { s.hasQueriedPeers = s.hasQueriedPeers || n.hasQueriedPeers.Load() }()
+	if err := s.queryPeersForRollback(n); err != nil {
 		return err
 	}
 	if err := s.waitForVerification(n, check); err != nil {
@@ -117,8 +117,8 @@ func (n *Incarnation) run(raftLoop *loop, marker *storage.SyncMarker) error {
 	} {
 		group.Go(func() { n.end(run(n.ctx)) })
 	}
-	if !n.hasConsultedWitnesses.Load() {
-		n.consultWitnessesAfterContact(n.ctx)
+	if !n.hasQueriedPeers.Load() {
+		n.queryPeersAfterContact(n.ctx)
 	}
 	<-n.ctx.Done()
 	n.dependencies.peers.SetSender(nil)
@@ -155,7 +155,7 @@ func (n *Incarnation) recordBoot(nonce uint64) error {
 }
 
 // checkHandshakeResponse ends the incarnation if the peer has seen this replica further ahead than it was at its start.
-// A non-voting replica's report needs evidence. With its key, a thief could otherwise make every voter suspect, and
+// A non-voting replica's report needs evidence. With its key, an attacker could otherwise make every voter suspect, and
 // leave no majority to recover from.
 func (n *Incarnation) checkHandshakeResponse(name string, response peerapi.HandshakeResponse) error {
 	d := n.dependencies

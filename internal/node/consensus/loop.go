@@ -40,9 +40,9 @@ type loop struct {
 	highestIndex uint64
 	// unpreviewedIndex is the last entry that Machine.PreviewEntries has not seen: one from the disk or in a snapshot.
 	unpreviewedIndex uint64
-	// isAwaitingWitnesses is set while a peer can still report a rollback in the handshakes of the start.
-	isAwaitingWitnesses bool
-	// dropsPeerMessages makes a follower look like one that is down, while its disk stalls or a witness may answer.
+	// isAwaitingPeerQuery is set while a peer can still report a rollback in the handshakes of the start.
+	isAwaitingPeerQuery bool
+	// dropsPeerMessages makes a follower look like one that is down, while its disk stalls or a peer may answer.
 	dropsPeerMessages bool
 	// failure ends the loop before it sends another message.
 	failure error
@@ -60,7 +60,7 @@ func newLoop(n *Incarnation) (*loop, error) {
 		machine: n.applier.machine, peers: d.peers, disk: d.disk,
 		store: n.store, pending: n.pending, barriers: n.barriers,
 		canVoteFor: d.options.CanVoteFor, canFollow: d.options.CanFollow,
-		isAwaitingWitnesses: !n.hasConsultedWitnesses.Load(), dropsPeerMessages: !n.hasConsultedWitnesses.Load(),
+		isAwaitingPeerQuery: !n.hasQueriedPeers.Load(), dropsPeerMessages: !n.hasQueriedPeers.Load(),
 	}
 	handshake := n.router.sender.Handshake
 	l.evidence = evidenceIssuer{dependencies: d, clusterID: handshake.ClusterID, boot: handshake.Start.Boot}
@@ -82,10 +82,10 @@ func newLoop(n *Incarnation) (*loop, error) {
 	return l, nil
 }
 
-// admitPeerMessages ends isAwaitingWitnesses. For the elector, this is the start. The first pre-vote is due at once,
-// because the wait for an absent witness has already taken much of the time in which a majority must resume.
+// admitPeerMessages ends isAwaitingPeerQuery. For the elector, this is the start. The first pre-vote is due at once,
+// because the wait for an absent peer has already taken much of the time in which a majority must resume.
 func (l *loop) admitPeerMessages() {
-	l.isAwaitingWitnesses, l.dropsPeerMessages = false, false
+	l.isAwaitingPeerQuery, l.dropsPeerMessages = false, false
 	l.elector.leaderKnownAt = l.node.now
 	l.elector.campaignAt = l.node.now
 }
@@ -205,7 +205,7 @@ func (l *loop) tick() {
 	diskErr := disk.checkDisk(now)
 	// node.status predates this iteration's messages.
 	isLeader := l.node.raw.BasicStatus().RaftState == raft.StateLeader
-	l.dropsPeerMessages = (diskErr != nil && !isLeader) || l.isAwaitingWitnesses
+	l.dropsPeerMessages = (diskErr != nil && !isLeader) || l.isAwaitingPeerQuery
 	if isLeader {
 		l.elector.postponeStepDown(now - time.Duration(l.barriers.confirmedAt.Load()))
 		l.node.raw.Tick()
@@ -213,7 +213,7 @@ func (l *loop) tick() {
 		l.elector.tick()
 	}
 	l.slowLeader.tick()
-	if isLeader && (diskErr != nil || l.slowLeader.isStalledBesideEarlierRelease()) {
+	if isLeader && (diskErr != nil || l.slowLeader.isStalledBesideEarlierVersion()) {
 		l.slowLeader.transferToBestVoter()
 	}
 	l.earlyCommit.isDistant = l.elector.getRoundTrip() >= earlyCommitRoundTrip

@@ -155,7 +155,7 @@ func (s *peerService) findCallerRollback(name string, request peerapi.HandshakeR
 	return response
 }
 
-// acceptStream is the receiving side of one lane.
+// acceptStream is the receiving side of one stream.
 func (s *peerService) acceptStream(
 	name string, request peerapi.HandshakeRequest,
 ) (peerapi.HandshakeResponse, func(peerapi.RaftStream) error, error) {
@@ -166,7 +166,8 @@ func (s *peerService) acceptStream(
 			s.dependencies.checkPeerVersion(name, request.MaxRuleVersion))
 	}
 	if err != nil {
-		// A member that is starting, recovering or refusing the caller is still a witness, and a refusal is an answer.
+		// A member that is starting, recovering or refusing the caller still reports rollbacks, and a refusal is an
+		// answer.
 		if response.Rollback != "" {
 			err = nil
 		}

@@ -208,8 +208,8 @@ func (p *pendingEntries) remove(matches func(*proposal) bool) (removed []*propos
 	return removed
 }
 
-// finish delivers the result of an applied entry. Entries travel in order, so earlier ones have been lost.
-func (p *pendingEntries) finish(id RequestID, result any, err error) {
+// completeRequest delivers the result of an applied entry. Entries travel in order, so earlier ones have been lost.
+func (p *pendingEntries) completeRequest(id RequestID, result any, err error) {
 	for _, pending := range p.remove(func(pending *proposal) bool {
 		isLost := pending.id.Origin == id.Origin && pending.id.Sequence < id.Sequence
 		return pending.id == id || (isLost && pending.markAbandoned(p.getUptime()))

@@ -114,7 +114,7 @@ func (r *progressRecords) clone() map[string]storage.Progress {
 	return maps.Clone(r.byName)
 }
 
-// setEvidence keeps the furthest evidence of a boot, because pings and the two lanes are not ordered.
+// setEvidence keeps the furthest evidence of a boot, because pings and the two streams are not ordered.
 func (r *progressRecords) setEvidence(name string, evidence storage.Evidence) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

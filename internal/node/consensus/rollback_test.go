@@ -34,7 +34,7 @@ func TestFindRollback(t *testing.T) {
 }
 
 // With two voters, each commit needs the leader's copy. The check precedes the follower's next ping.
-func TestFollowerThatHasCommittedAnEntryWitnessesTheLeadersCopy(t *testing.T) {
+func TestFollowerThatHasCommittedAnEntryDetectsTheLeadersCopy(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 2)
 		leader, followers := cluster.findLeader()

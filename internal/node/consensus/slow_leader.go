@@ -111,7 +111,7 @@ func (d *slowLeaderDetector) tick() {
 	}
 	d.forgetDismissalIfImproved(latency, min(current, d.elector.getRoundTrip()))
 	isTolerated := d.last.isRepeated && node.now-d.dismissedAt < maxToleranceDuration && latency <= d.last.latency*3/2
-	canReplace := hasAlternative && !d.isEarlierRelease(status.Lead) && d.checkServing() == nil
+	canReplace := hasAlternative && !d.isEarlierVersion(status.Lead) && d.checkServing() == nil
 	switch {
 	case !canReplace, isMuchSlower(reference, latency):
 		d.delay = 0
@@ -240,14 +240,14 @@ func (d *slowLeaderDetector) dismissLeader(decided dismissal) {
 	}
 }
 
-func (d *slowLeaderDetector) isEarlierRelease(id uint64) bool {
+func (d *slowLeaderDetector) isEarlierVersion(id uint64) bool {
 	status := d.peers.GetStatus(id)
 	return status != nil && !status.AnswersProbes
 }
 
-// isStalledBesideEarlierRelease reports whether the leader must hand over by itself, because its own probe is late,
+// isStalledBesideEarlierVersion reports whether the leader must hand over by itself, because its own probe is late,
 // and a voter with a much faster disk runs a release that never complains.
-func (d *slowLeaderDetector) isStalledBesideEarlierRelease() bool {
+func (d *slowLeaderDetector) isStalledBesideEarlierVersion() bool {
 	latency := d.prober.getLatency(d.node.id)
 	return latency >= delayLimit && slices.ContainsFunc(d.node.getApplied().Members.VoterIDs, func(id uint64) bool {
 		status := d.peers.GetStatus(id)

@@ -392,18 +392,18 @@ func TestLeaderOfAnEarlierReleaseIsNotJudgedByProbes(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := startLinkedCluster(t, 3)
 		leader, others := cluster.findLeader()
-		leader.reportsEarlierRelease.Store(true)
+		leader.reportsEarlierVersion.Store(true)
 		runFault(others[0], 2*time.Second, func(time.Duration) { resourceFaults["applier"](cluster, leader) })
 		require.True(t, leader.IsLeader())
 	})
 }
 
-// The blocked link keeps the followers from a common complaint, as one of an earlier release does.
+// The blocked link keeps the followers from a common complaint, as one of an earlier version does.
 func TestStalledLeaderHandsOverBesideAnEarlierRelease(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := startLinkedCluster(t, 3)
 		leader, others := cluster.findLeader()
-		others[0].reportsEarlierRelease.Store(true)
+		others[0].reportsEarlierVersion.Store(true)
 		cluster.proxies[link{others[0], others[1]}].SetBlocked(true)
 		leader.disk.SetConditions(faultfs.Conditions{Stalled: true})
 		runFault(others[0], MaxTimeLead, func(time.Duration) {})

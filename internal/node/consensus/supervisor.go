@@ -33,8 +33,8 @@ type supervisor struct {
 	untrustedReason error
 	// downloadTimeout is how long the source of the next snapshot may send nothing.
 	downloadTimeout time.Duration
-	// hasConsultedWitnesses is set once an incarnation of this process has consulted its witnesses and ended.
-	hasConsultedWitnesses bool
+	// hasQueriedPeers is set once an incarnation of this process has queried its peers and ended.
+	hasQueriedPeers bool
 	// hasSeenIOError is set if an I/O error has ended an incarnation since the last recoverFromIOError succeeded.
 	hasSeenIOError bool
 }

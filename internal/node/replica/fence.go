@@ -31,9 +31,9 @@ func (o *Options) getFenceFile() statefile.File[fence] {
 	}
 }
 
-// distrustUnfencedRestore makes a replica copy its state from a majority, instead of starting from a restored directory
+// markDirectoryUntrusted makes a replica copy its state from a majority, instead of starting from a restored directory
 // that requires a fence which this host lacks.
-func distrustUnfencedRestore(options *Options) error {
+func markDirectoryUntrusted(options *Options) error {
 	if options.FencePath == "" {
 		return nil
 	}

@@ -17,7 +17,7 @@ import (
 func TestDamagedFenceAdmitsNoReplacedCluster(t *testing.T) {
 	options := &Options{FS: vfs.Default, DataDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	options.FencePath = filepath.Join(t.TempDir(), "key.json.fence")
-	// The fourth release wrote this file.
+	// Arbiter 4 wrote this file.
 	const replacedID = "0x1454b6c4110272b4348a696f5911c3e5fd5241532df16f6552171f9fbbe24a09"
 	require.NoError(t, os.WriteFile(options.FencePath, []byte(`{"clusterId":"`+replacedID+`"}`), 0o600))
 	replaced, restored := common.HexToHash(replacedID), protocol.Hash{2}
@@ -33,7 +33,7 @@ func TestDamagedFenceAdmitsNoReplacedCluster(t *testing.T) {
 		for _, damaged := range [][]byte{intact[:index], flipped} {
 			require.NoError(t, os.WriteFile(options.FencePath, damaged, 0o600))
 			require.ErrorIs(t, updateFence(options, replaced), consensus.ErrMisconfigured, "%s", damaged)
-			require.ErrorContains(t, distrustUnfencedRestore(options), "delete it only if", "%s", damaged)
+			require.ErrorContains(t, markDirectoryUntrusted(options), "delete it only if", "%s", damaged)
 		}
 	}
 }

@@ -96,7 +96,7 @@ func (c *testCluster) startNodes() {
 	c.waitUntilReady(c.nodes...)
 }
 
-// newStoppedCluster creates the data directories. A ruleVersion of 0 gives a genesis of the first release.
+// newStoppedCluster creates the data directories. A ruleVersion of 0 gives a genesis of arbiter 1.
 func newStoppedCluster(t *testing.T, size int, ruleVersion protocol.Uint64) *testCluster {
 	// The clock stops when the test ends, so goroutines that outlive their node must reach their timeouts before.
 	t.Cleanup(func() { time.Sleep(time.Hour) })

@@ -35,9 +35,9 @@ type seenGovernance struct {
 	Version int           `json:"version"`
 	Count   int           `json:"count"`
 	Hash    protocol.Hash `json:"hash"`
-	// Checksum reveals damage to a file of release 3 or 4, which would otherwise block every change of the signers.
+	// Checksum reveals damage to a file of arbiter 3 or 4, which would otherwise block every change of the signers.
 	Checksum uint32 `json:"checksum"`
-	// Actions are for the other voters, which verify them. The third release saved none.
+	// Actions are for the other voters, which verify them. Arbiter 3 saved none.
 	Actions []protocol.GovernanceRecord `json:"actions,omitempty"`
 }
 
@@ -111,7 +111,7 @@ func (p *governancePin) getActions() []protocol.GovernanceRecord {
 }
 
 // checkPeerGovernance returns an error if a voter shows signed actions that follow history and replace its approvals.
-// Other actions block nothing, so that a thief can't keep its voter with one that was never submitted.
+// Other actions block nothing, so that an attacker can't keep its voter with one that was never submitted.
 func (r *Replica) checkPeerGovernance(ctx context.Context, history []protocol.GovernanceRecord) error {
 	ctx, cancel := context.WithTimeout(ctx, peerGovernanceTimeout)
 	defer cancel()

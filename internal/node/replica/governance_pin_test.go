@@ -13,41 +13,41 @@ import (
 )
 
 // signWithdrawnApproval gives both voters a state that omits the last action, and returns the answer of the one with a
-// new disk. With hasWitness, the other keeps its governancePin.
-func signWithdrawnApproval(t *testing.T, hasWitness bool) error {
+// new disk. With hasInformedPeer, the other keeps its governancePin.
+func signWithdrawnApproval(t *testing.T, hasInformedPeer bool) error {
 	cluster := newGovernedCluster(t, 2)
-	witness, voter := cluster.nodes[0], cluster.nodes[1]
+	peer, voter := cluster.nodes[0], cluster.nodes[1]
 	signers := []protocol.Address{voter.member.Signer}
 	approval := cluster.signApproval(cluster.governor, signers)
 	action := &protocol.Governance{Number: 3}
-	action.SignerSets = []protocol.SignerSet{{Version: 2, Signers: witness.GetSigners()}}
+	action.SignerSets = []protocol.SignerSet{{Version: 2, Signers: peer.GetSigners()}}
 	action.Signatures = append(action.Signatures, cluster.governor.SignDigest(cluster.domain.HashGovernance(action)))
-	witness.commit(approval)
-	witness.commit(protocol.Submission{Governance: action})
-	require.ErrorContains(t, witness.signSigners(1, signers), "governors have not approved")
+	peer.commit(approval)
+	peer.commit(protocol.Submission{Governance: action})
+	require.ErrorContains(t, peer.signSigners(1, signers), "governors have not approved")
 
-	command, err := witness.newCommand(approval)
+	command, err := peer.newCommand(approval)
 	require.NoError(t, err)
 	options := BootstrapOptions{
-		Domain: cluster.domain, ClusterID: protocol.Hash{1}, Members: []Member{witness.member, voter.member},
+		Domain: cluster.domain, ClusterID: protocol.Hash{1}, Members: []Member{peer.member, voter.member},
 	}
 	state := tournament.NewMemoryStore()
 	appointment := protocol.Internal{FirstGovernors: new(newSoleGovernor(cluster.governor))}
 	commands := []tournament.Command{tournament.NewInternalCommand(cluster.domain, appointment), command}
 	require.NoError(t, tournament.Open(cluster.domain, state).Apply(0, commands)[1].Err)
-	pinPath := filepath.Join(witness.settings.DataDir, seenGovernanceName)
+	pinPath := filepath.Join(peer.settings.DataDir, seenGovernanceName)
 	for _, n := range cluster.nodes {
 		n.stop()
 		n.settings.DataDir += "-forged"
 		options.Name, options.State = n.member.Name, state
 		require.NoError(t, Bootstrap(n.settings.DataDir, options))
 	}
-	if hasWitness {
-		require.NoError(t, os.Rename(pinPath, filepath.Join(witness.settings.DataDir, seenGovernanceName)))
+	if hasInformedPeer {
+		require.NoError(t, os.Rename(pinPath, filepath.Join(peer.settings.DataDir, seenGovernanceName)))
 	}
 	cluster.startNodes()
-	if hasWitness {
-		require.ErrorContains(t, witness.signSigners(1, signers), errGovernanceOmitted.Error())
+	if hasInformedPeer {
+		require.ErrorContains(t, peer.signSigners(1, signers), errGovernanceOmitted.Error())
 	}
 	return voter.signSigners(1, signers)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Known issue KJ22.
-func TestVoterRefusesAWithdrawnApprovalWithoutAWitness(t *testing.T) {
+func TestVoterRefusesAWithdrawnApprovalWithoutAnInformedPeer(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		knownissue.ExpectFailure(t, signWithdrawnApproval(t, false) == nil,
 			"a voter signs a set with a withdrawn approval")

@@ -143,7 +143,7 @@ func TestMalformedMessagesOfANonVotingReplicaStopNoVoter(t *testing.T) {
 	})
 }
 
-// A member that runs the previous release could not decode the entry, and would fail at it after every restart.
+// A member that runs the previous version could not decode the entry, and would fail at it after every restart.
 func TestNonVotingReplicaCannotProposeACommandOfALaterRuleVersion(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := newStoppedCluster(t, 1, protocol.RuleVersion2)

@@ -81,7 +81,7 @@ type Replica struct {
 func New(options Options) (*Replica, error) {
 	options.MaxRuleVersion = cmp.Or(options.MaxRuleVersion, peerapi.MaxRuleVersion(max(options.Domain.RuleVersion, 1)))
 	r := &Replica{options: options, server: transport.NewServer()}
-	err := distrustUnfencedRestore(&options)
+	err := markDirectoryUntrusted(&options)
 	if err != nil {
 		return nil, err
 	}

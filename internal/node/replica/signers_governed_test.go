@@ -100,14 +100,14 @@ func TestVoterVerifiesTheGovernanceHistoryOfItsState(t *testing.T) {
 	for expected, replacesGovernors := range map[string]bool{"0 governors have signed": false, "differ from": true} {
 		clocktest.RunSubtest(t, expected, func(t *testing.T) {
 			cluster := newStoppedGovernedCluster(t, 2)
-			thief := protocol.GenerateSigner()
+			attacker := protocol.GenerateSigner()
 			appointed := newSoleGovernor(cluster.governor)
 			if replacesGovernors {
-				appointed = newSoleGovernor(thief)
+				appointed = newSoleGovernor(attacker)
 			}
 			voter := cluster.nodes[0]
 			signers := []protocol.Address{cluster.nodes[1].member.Signer}
-			approval, err := voter.newCommand(cluster.signApproval(thief, signers))
+			approval, err := voter.newCommand(cluster.signApproval(attacker, signers))
 			require.NoError(t, err)
 			approval.Cosigners = appointed.Governors
 			forged := tournament.NewMemoryStore()

@@ -105,8 +105,8 @@ func (l *tableLoader) advanceToKey(key []byte) {
 	}
 }
 
-// finish returns once every change is durable. It must be called, also after an abort, and needs no Catch.
-func (l *tableLoader) finish() error {
+// finishTables returns once every change is durable. It must be called, also after an abort, and needs no Catch.
+func (l *tableLoader) finishTables() error {
 	if !l.current.pairs.Empty() {
 		l.startWriter()
 	}

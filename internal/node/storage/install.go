@@ -62,7 +62,7 @@ func (s *Staging) Commit(state raftlog.HardState, change func(*Manifest)) error 
 		manifest.Generation = s.name
 		manifest.UntrustedReason = ""
 		manifest.HashMismatches = nil
-		// An earlier release records a divergence only by its wall-clock time.
+		// An earlier version records a divergence only by its wall-clock time.
 		if previous.DivergedGeneration == "" && previous.DivergedAt.After(previous.RecoveredAt) {
 			manifest.DivergedGeneration = previous.Generation
 		}

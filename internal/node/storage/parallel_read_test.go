@@ -67,7 +67,7 @@ func TestParallelReadsOfADamagedBodyFailTheStore(t *testing.T) {
 	}
 }
 
-// The expected bytes are those that both earlier releases write and read.
+// The expected bytes are those that both earlier versions write and read.
 func TestExportHasTheSameBytesForAnyNumberOfChunks(t *testing.T) {
 	f := newFixture(t)
 	var pairs []byte

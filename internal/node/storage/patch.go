@@ -23,19 +23,19 @@ import (
 //   - range requests that cover stateRange, each with the fingerprints of the base's pairs in that range,
 //   - an empty record.
 //
-// The source answers each request with records that start with the request's lane. One with nothing else ends the
+// The source answers each request with records that start with the request's pipeline. One with nothing else ends the
 // answer. The others hold operations in key order: a pair that the base lacks, or a run of the base's pairs to keep.
 // The receiver deletes every other pair of the range. An empty record ends the patch.
 
-// lane selects one of two sequences of requests, which ascend by key and are answered concurrently. The link thus
+// pipeline selects one of two sequences of requests, which ascend by key and are answered concurrently. The link thus
 // carries the gaps while the processors compare the rest.
-type lane byte
+type pipeline byte
 
 const (
-	// gapLane has the ranges in which the base has no key. The tail of each growing list is one.
-	gapLane lane = iota
-	comparedLane
-	laneCount
+	// gapPipeline has the ranges in which the base has no key. The tail of each growing list is one.
+	gapPipeline pipeline = iota
+	comparedPipeline
+	pipelineCount
 )
 
 const (
@@ -92,11 +92,11 @@ func (r *rangeRequest) visitFields(c *codec.Codec) {
 	c.Elements(&r.fingerprints, fingerprintSize)
 }
 
-func (r *rangeRequest) getLane() lane {
+func (r *rangeRequest) getPipeline() pipeline {
 	if len(r.fingerprints) == 0 {
-		return gapLane
+		return gapPipeline
 	}
-	return comparedLane
+	return comparedPipeline
 }
 
 func (r *rangeRequest) encodeRecord() []byte {
@@ -108,7 +108,7 @@ func (r *rangeRequest) encodeRecord() []byte {
 func decodeRangeRequest(payload []byte) (request rangeRequest, err error) {
 	decoder := codec.NewDecoder(payload)
 	request.visitFields(&decoder)
-	if limit := [laneCount]int{maxGapRequestSize, maxRequestSize}[request.getLane()]; len(payload) > limit {
+	if limit := [pipelineCount]int{maxGapRequestSize, maxRequestSize}[request.getPipeline()]; len(payload) > limit {
 		return request, fmt.Errorf("%w: request of %d bytes, limit %d", errMalformedPatch, len(payload), limit)
 	}
 	if decoder.Finish() != nil || bytes.Compare(request.lower, stateRange.lower) < 0 ||

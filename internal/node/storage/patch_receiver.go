@@ -51,8 +51,10 @@ func (s *Staging) receivePatch(ctx context.Context, stream io.ReadWriteCloser) e
 	receiver := patchReceiver{
 		stream: stream, ring: chunkRing{reader: &reader{func() pebble.Reader { return base }, s.reader.log}},
 	}
-	for index, capacity := range [laneCount]int{gapLane: maxGapCount, comparedLane: maxPendingRanges} {
-		receiver.lanes[index] = patchLane{loader: s.db.newTableLoader(index), pending: make(chan baseRange, capacity)}
+	for index, capacity := range [pipelineCount]int{gapPipeline: maxGapCount, comparedPipeline: maxPendingRanges} {
+		receiver.pipelines[index] = patchPipeline{
+			loader: s.db.newTableLoader(index), pending: make(chan baseRange, capacity),
+		}
 	}
 	tasks := newStreamTasks(ctx, stream)
 	tasks.start(receiver.sendRequests)
@@ -66,9 +68,9 @@ func (s *Staging) receivePatch(ctx context.Context, stream io.ReadWriteCloser) e
 
 // patchReceiver has one goroutine that sends requests, and one that applies the answers. They share only the channels.
 type patchReceiver struct {
-	stream io.ReadWriter
-	ring   chunkRing
-	lanes  [laneCount]patchLane
+	stream    io.ReadWriter
+	ring      chunkRing
+	pipelines [pipelineCount]patchPipeline
 }
 
 // baseRange is a requested range.
@@ -78,8 +80,8 @@ type baseRange struct {
 	keys [][]byte
 }
 
-// patchLane applies the answers of one lane.
-type patchLane struct {
+// patchPipeline applies the answers of one pipeline.
+type patchPipeline struct {
 	loader *tableLoader
 	// pending receives each range before its request is sent, and is closed after the last.
 	pending chan baseRange
@@ -105,8 +107,8 @@ func (r *patchReceiver) sendRequests(ctx context.Context) error {
 			return err
 		}
 	}
-	for index := range r.lanes {
-		close(r.lanes[index].pending)
+	for index := range r.pipelines {
+		close(r.pipelines[index].pending)
 	}
 	_, err := r.stream.Write(record.Append(nil))
 	return err
@@ -175,7 +177,7 @@ func (r *patchReceiver) requestComparison(ctx context.Context, table keyRange, f
 
 func (r *patchReceiver) sendRequest(ctx context.Context, request rangeRequest, keys [][]byte) error {
 	select {
-	case r.lanes[request.getLane()].pending <- baseRange{request.keyRange, keys}:
+	case r.pipelines[request.getPipeline()].pending <- baseRange{request.keyRange, keys}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -188,7 +190,8 @@ func (r *patchReceiver) applyAnswers(context.Context) error {
 	var streamErr error
 	// A malformed answer aborts like a failed disk does, so the next patch starts from an empty base.
 	err := Catch(func() { streamErr = r.readAnswers() })
-	Abort(errors.Join(err, r.lanes[gapLane].loader.finish(), r.lanes[comparedLane].loader.finish()))
+	Abort(errors.Join(err, r.pipelines[gapPipeline].loader.finishTables(),
+		r.pipelines[comparedPipeline].loader.finishTables()))
 	return streamErr
 }
 
@@ -200,18 +203,18 @@ func (r *patchReceiver) readAnswers() (err error) {
 		case err != nil:
 			return err
 		case len(payload) == 0:
-			r.lanes[gapLane].checkComplete()
-			r.lanes[comparedLane].checkComplete()
+			r.pipelines[gapPipeline].checkComplete()
+			r.pipelines[comparedPipeline].checkComplete()
 			return nil
-		case lane(payload[0]) >= laneCount:
-			Abort(fmt.Errorf("%w: answer in lane %d", errMalformedPatch, payload[0]))
+		case pipeline(payload[0]) >= pipelineCount:
+			Abort(fmt.Errorf("%w: answer in pipeline %d", errMalformedPatch, payload[0]))
 		}
-		r.lanes[payload[0]].applyAnswer(payload[1:])
+		r.pipelines[payload[0]].applyAnswer(payload[1:])
 	}
 }
 
 // checkComplete aborts unless every range has been requested and answered.
-func (l *patchLane) checkComplete() {
+func (l *patchPipeline) checkComplete() {
 	select {
 	case _, isOpen := <-l.pending:
 		if !isOpen && l.current == nil {
@@ -222,7 +225,7 @@ func (l *patchLane) checkComplete() {
 	Abort(fmt.Errorf("%w: it ends before the last answer", errMalformedPatch))
 }
 
-func (l *patchLane) applyAnswer(operations []byte) {
+func (l *patchPipeline) applyAnswer(operations []byte) {
 	if l.current == nil {
 		if len(l.pending) == 0 {
 			Abort(fmt.Errorf("%w: answer without a request", errMalformedPatch))
@@ -242,7 +245,7 @@ func (l *patchLane) applyAnswer(operations []byte) {
 	}
 }
 
-func (l *patchLane) keepPairs(firstIndex, count uint64) {
+func (l *patchPipeline) keepPairs(firstIndex, count uint64) {
 	if keyCount := uint64(len(l.current.keys)); firstIndex < l.nextIndex || firstIndex > keyCount ||
 		count > keyCount-firstIndex {
 		Abort(fmt.Errorf("%w: it keeps %d pairs from index %d, expected indexes from %d to %d", errMalformedPatch,
@@ -252,7 +255,7 @@ func (l *patchLane) keepPairs(firstIndex, count uint64) {
 	l.nextIndex += count
 }
 
-func (l *patchLane) setPair(key, value []byte) {
+func (l *patchPipeline) setPair(key, value []byte) {
 	keys, lower, upper := l.current.keys, l.current.lower, l.current.upper
 	if bytes.Compare(key, lower[1:]) < 0 || (upper[0] == prefixState && bytes.Compare(key, upper[1:]) >= 0) {
 		Abort(fmt.Errorf("%w: key %.64x is outside the requested range", errMalformedPatch, key))
@@ -265,7 +268,7 @@ func (l *patchLane) setPair(key, value []byte) {
 	l.loader.setPair(key, value)
 }
 
-func (l *patchLane) deleteBefore(index uint64) {
+func (l *patchPipeline) deleteBefore(index uint64) {
 	for ; l.nextIndex < index; l.nextIndex++ {
 		l.loader.deleteKey(l.current.keys[l.nextIndex])
 	}

@@ -35,22 +35,22 @@ func (s *Store) ServePatch(stream io.ReadWriteCloser, genesisHash protocol.Hash)
 type patchSource struct {
 	stream        io.ReadWriteCloser
 	fingerprinter fingerprinter
-	// writeLock keeps the lanes from interleaving their records. Unlike a mutex, it makes them alternate.
+	// writeLock keeps the pipelines from interleaving their records. Unlike a mutex, it makes them alternate.
 	writeLock chan struct{}
 }
 
 // answerRequests returns the errors of the stream, and aborts with those of reads.
 func (s *patchSource) answerRequests(r *reader) error {
 	tasks := newStreamTasks(context.Background(), s.stream)
-	requests := [laneCount]chan rangeRequest{make(chan rangeRequest, maxGapCount), make(chan rangeRequest)}
+	requests := [pipelineCount]chan rangeRequest{make(chan rangeRequest, maxGapCount), make(chan rangeRequest)}
 	for _, laneRequests := range requests {
-		tasks.start(func(context.Context) error { return s.answerLane(&chunkRing{reader: r}, laneRequests) })
+		tasks.start(func(context.Context) error { return s.answerPipeline(&chunkRing{reader: r}, laneRequests) })
 	}
 	tasks.start(func(ctx context.Context) error { return s.readRequests(ctx, requests) })
 	return tasks.wait()
 }
 
-func (s *patchSource) readRequests(ctx context.Context, requests [laneCount]chan rangeRequest) error {
+func (s *patchSource) readRequests(ctx context.Context, requests [pipelineCount]chan rangeRequest) error {
 	for _, laneRequests := range requests {
 		defer close(laneRequests)
 	}
@@ -64,15 +64,15 @@ func (s *patchSource) readRequests(ctx context.Context, requests [laneCount]chan
 			return err
 		}
 		select {
-		case requests[request.getLane()] <- request:
+		case requests[request.getPipeline()] <- request:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-// answerLane combines the short records of a range, because each write waits for one of the other lane.
-func (s *patchSource) answerLane(ring *chunkRing, requests <-chan rangeRequest) error {
+// answerPipeline combines the short records of a range, because each write waits for one of the other pipeline.
+func (s *patchSource) answerPipeline(ring *chunkRing, requests <-chan rangeRequest) error {
 	var unsent []byte
 	flush := func(last []byte) error {
 		defer func() { unsent = unsent[:0] }()
@@ -89,7 +89,7 @@ func (s *patchSource) answerLane(ring *chunkRing, requests <-chan rangeRequest) 
 		if err := ring.encodeRange(request.keyRange, s.newEncoder(request), consume); err != nil {
 			return err
 		}
-		if err := flush(record.Append(nil, []byte{byte(request.getLane())})); err != nil {
+		if err := flush(record.Append(nil, []byte{byte(request.getPipeline())})); err != nil {
 			return err
 		}
 	}
@@ -104,7 +104,7 @@ func (s *patchSource) newEncoder(request rangeRequest) chunkEncoder {
 	}
 	return func(buffer []byte, pairs iter.Seq2[[]byte, []byte]) []byte {
 		return record.AppendWith(buffer, func(payload []byte) []byte {
-			return s.appendOperations(append(payload, byte(request.getLane())), pairs, baseIndexes)
+			return s.appendOperations(append(payload, byte(request.getPipeline())), pairs, baseIndexes)
 		})
 	}
 }

@@ -248,12 +248,12 @@ func (s scriptedStream) Write(data []byte) (int, error) {
 func (scriptedStream) Close() error { return nil }
 
 func TestMalformedPatchIsRefused(t *testing.T) {
-	compared := func(next operation) []byte { return next.appendTo([]byte{byte(comparedLane)}) }
+	compared := func(next operation) []byte { return next.appendTo([]byte{byte(comparedPipeline)}) }
 	for name, answers := range map[string][][]byte{
-		"an early end":            {{byte(gapLane)}, {byte(comparedLane)}, {}},
-		"an unknown lane":         {{byte(laneCount)}},
-		"an answer too many":      {{byte(comparedLane)}, {byte(comparedLane)}},
-		"a truncated operation":   {{byte(comparedLane), 0, 9}},
+		"an early end":            {{byte(gapPipeline)}, {byte(comparedPipeline)}, {}},
+		"an unknown pipeline":     {{byte(pipelineCount)}},
+		"an answer too many":      {{byte(comparedPipeline)}, {byte(comparedPipeline)}},
+		"a truncated operation":   {{byte(comparedPipeline), 0, 9}},
 		"a key outside the range": {compared(operation{key: []byte("z")})},
 		"too many kept pairs":     {compared(operation{firstKept: 1, keptCount: math.MaxUint64})},
 		"a pair kept twice":       {compared(operation{keptCount: 1}), compared(operation{keptCount: 1})},

@@ -48,7 +48,7 @@ func (d *Directory) StageSnapshot(snapshot Snapshot) (*Staging, error) {
 			loader.setPair(key, value)
 		}
 	})
-	if err := errors.Join(err, loader.finish()); err != nil {
+	if err := errors.Join(err, loader.finishTables()); err != nil {
 		return nil, errors.Join(err, s.Close(), d.fs.RemoveAll(s.getPath()))
 	}
 	return s, nil

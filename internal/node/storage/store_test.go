@@ -51,7 +51,7 @@ func TestStateHashDependsOnWritesAndNotOnLayout(t *testing.T) {
 		second.commit(nil, func(state *State) { state.Set([]byte("a"), []byte("bc")) }))
 }
 
-// Replicas of different releases compare this hash. The expected value is that of the first release.
+// Replicas of different releases compare this hash. The expected value is that of arbiter 1.
 func TestStateHashOfEachKindOfWriteIsPinned(t *testing.T) {
 	data := []byte("a signed proposal")
 	position := newFixture(t).commit(data, func(state *State) {

@@ -13,7 +13,7 @@ const (
 	// SyncMarkerPrefix starts the name of a SyncMarker's file.
 	SyncMarkerPrefix = "synced-"
 	// syncMarkerFormat has the last segment of the log, its size, and the birth time and inode generation of the
-	// marker's own file. The third release omits and ignores the generation.
+	// marker's own file. Arbiter 3 omits and ignores the generation.
 	syncMarkerFormat = SyncMarkerPrefix + "%d-%d-%d-%d"
 )
 

@@ -49,9 +49,9 @@ func TestRestoreRefusesARecordWithAForgedPayout(t *testing.T) {
 	options := f.newStaleOptions(t)
 	require.Zero(t, requireRestore(t, options).Source.PayoutCount)
 
-	thief := protocol.Address{0xbb}
-	options.Records[0].Payouts[0].Recipient = thief
+	attacker := protocol.Address{0xbb}
+	options.Records[0].Payouts[0].Recipient = attacker
 	_, err := runRestore(t, options)
-	isListed := err == nil && f.restoreAndStart(t, options).readAnswers(t).Record.Payouts[0].Recipient == thief
+	isListed := err == nil && f.restoreAndStart(t, options).readAnswers(t).Record.Payouts[0].Recipient == attacker
 	knownissue.ExpectFailure(t, isListed, "the restored cluster lists a payout with the recipient of a forged record")
 }

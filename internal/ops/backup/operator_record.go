@@ -96,7 +96,7 @@ func mergeAllRecords(options *RestoreOptions) (protocol.BridgeRecord, error) {
 }
 
 // checkNoOmittedAction returns an error if the deployment's directory has a signed action after restoredCount. It may
-// have been submitted from another machine, by an earlier release, or just before the loss of the cluster.
+// have been submitted from another machine, by an earlier version, or just before the loss of the cluster.
 func checkNoOmittedAction(d *deployment.Deployment, restoredCount protocol.Uint64) error {
 	if d == nil {
 		return nil

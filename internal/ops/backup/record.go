@@ -238,7 +238,7 @@ func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, s
 			continue
 		}
 		signer := options.Records[index].Signer
-		// The data directory of an earlier release has no signer. With several bridges it can be a copy of any record.
+		// The data directory of an earlier version has no signer. With several bridges it can be a copy of any record.
 		if signer == (protocol.Address{}) && len(bridges) == 1 {
 			signer = bridges[0]
 		}

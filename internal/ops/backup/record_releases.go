@@ -41,7 +41,7 @@ func readNextRelease(
 			return merged, false, fmt.Errorf("bridge record %d: release %d differs from that of an earlier record",
 				index+1, merged.Number)
 		default:
-			// A bridge of the second release records no proofs, also after the rule version has risen.
+			// A bridge of arbiter 2 records no proofs, also after the rule version has risen.
 			merged.Proof = cmp.Or(merged.Proof, release.Proof)
 		}
 	}

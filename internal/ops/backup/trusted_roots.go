@@ -35,11 +35,11 @@ func selectTrustedRoots(
 			return nil, err
 		}
 	}
-	// Bridges of the earlier releases record no checkpoints.
+	// Bridges of the earlier versions record no checkpoints.
 	requiresLinks := ruleVersion >= protocol.RuleVersion3
 	for index, root := range roots {
 		if requiresLinks && !options.TrustsUnlinkedRoots && !isLinked(index) && !isLinkTrusted(history, archive, root) {
-			return nil, fmt.Errorf("epoch %d: %w: omit a record that a thief may have written, "+
+			return nil, fmt.Errorf("epoch %d: %w: omit a record that an attacker may have written, "+
 				"or pass --trust-unlinked-roots", root.Epoch, ErrUnlinkedRoot)
 		}
 		if len(root.Signatures) == 0 || (isLinked(index) && isLinked(index+1)) {

@@ -66,7 +66,7 @@ type Instance struct {
 	IsNonVoting bool `json:"nonVoting,omitzero"`
 	// IsUnlisted marks a replica from AddNode that the other instances' files do not name yet.
 	IsUnlisted bool `json:"unlisted,omitzero"`
-	// ServesTLS marks a rollup node that the other files name with https. One from an earlier release gets the mark
+	// ServesTLS marks a rollup node that the other files name with https. One from an earlier version gets the mark
 	// once it has answered with its certificate.
 	ServesTLS bool `json:"servesTLS,omitzero"`
 	// Each address is host:port, or empty if the service has no such listener.

@@ -13,7 +13,7 @@ import (
 	"arbiter/internal/platform/pki"
 )
 
-// addedKeys lists the configuration keys that this release generates and the second release did not.
+// addedKeys lists the configuration keys that this version generates and arbiter 2 did not.
 var addedKeys = map[Service][]string{
 	Node:     {"rollup_urls", "signers"},
 	Bridge:   {"rollup_urls", "peer_urls"},
@@ -36,7 +36,7 @@ func deleteEqualKey(before, after table, key string) {
 var errFirstRelease = errors.New(
 	"the directory is from the first release: run the second release's arbiter init --upgrade first")
 
-// Upgrade adds the settings and certificates that this release generates to a deployment of the second release.
+// Upgrade adds the settings and certificates that this version generates to a deployment of arbiter 2.
 func (d *Deployment) Upgrade() (*Change, error) {
 	return d.upgrade(func(*Instance) bool { return false })
 }
@@ -71,7 +71,7 @@ func (d *Deployment) upgrade(isServingTLS func(*Instance) bool) (*Change, error)
 	return d.applyChange(previous, &Change{isUpgrade: true, IsFromSecondRelease: d.isFromSecondRelease()})
 }
 
-// isFromSecondRelease relies on each later release's upgrade, which pins the signers in the voters' files.
+// isFromSecondRelease relies on each later version's upgrade, which pins the signers in the voters' files.
 func (d *Deployment) isFromSecondRelease() bool {
 	return !slices.ContainsFunc(d.getVoters(Node), func(voter *Instance) bool {
 		settings, err := readKeySettings(voter.GetConfigPath())
@@ -79,7 +79,7 @@ func (d *Deployment) isFromSecondRelease() bool {
 	})
 }
 
-// isFromFirstRelease relies on the second release's upgrade, which gives the rollup node a replication address.
+// isFromFirstRelease relies on arbiter 2's upgrade, which gives the rollup node a replication address.
 func (d *Deployment) isFromFirstRelease() bool {
 	nodes := d.GetInstances(Rollup)
 	return len(nodes) > 0 && nodes[0].PeerAddress == ""

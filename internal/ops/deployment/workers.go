@@ -28,7 +28,7 @@ func (d *Deployment) GetWorker() *Instance {
 	}
 }
 
-// HasWorkerDirectory is false for a deployment of an earlier release until its Upgrade.
+// HasWorkerDirectory is false for a deployment of an earlier version until its Upgrade.
 func (d *Deployment) HasWorkerDirectory() bool { return len(d.listWorkerAddresses()) > 0 }
 
 // listPlanningExecutors returns the executors to which all other executors and the workers offer their slots.

@@ -19,8 +19,8 @@ const (
 	blockCount = 63
 )
 
-// portReleaseTimeout is the time that the children of a killed devnet get to exit.
-const portReleaseTimeout = time.Second
+// portReuseTimeout is the time that the children of a killed devnet get to exit.
+const portReuseTimeout = time.Second
 
 // reserveAnyBlock locks a random free block and returns its first port.
 func reserveAnyBlock() (lock net.Listener, lockPort int, err error) {
@@ -66,7 +66,7 @@ func (d *Devnet) reserveOwnBlock() (err error) {
 
 // reserveUsedBlock locks the block that the processes of directory have used before.
 func reserveUsedBlock(directory string, lockPort int) (lock net.Listener, err error) {
-	for start := time.Now(); time.Since(start) < portReleaseTimeout; time.Sleep(pollInterval) {
+	for start := time.Now(); time.Since(start) < portReuseTimeout; time.Sleep(pollInterval) {
 		lock, err = reserveBlock(lockPort)
 		if err == nil {
 			return lock, nil

@@ -13,7 +13,7 @@ import (
 func (d *Devnet) DisableRootChecks() (err error) {
 	disableCheck := func(c *node.Config) {
 		c.RollupURLs = nil
-		// An earlier release, which has written an earlier genesis, needs no more and rejects this key.
+		// An earlier version, which has written an earlier genesis, needs no more and rejects this key.
 		c.UnsafeSkipRootCheck = d.Domain.RuleVersion >= protocol.RuleVersion4
 	}
 	for _, instance := range d.GetInstances(deployment.Node) {

@@ -178,8 +178,8 @@ func (c *Cluster) getUnusedSignerVersion() protocol.Uint64 {
 	return version
 }
 
-// checkIntermediateSet refuses signers of which the outgoing keys and a minority of target are a majority. A thief with
-// one voter can move L1 to any approved set, whatever the cluster's signers really are.
+// checkIntermediateSet refuses signers of which the outgoing keys and a minority of target are a majority. An attacker
+// with one voter can move L1 to any approved set, whatever the cluster's signers really are.
 func checkIntermediateSet(signers, target []protocol.Address) error {
 	minorityCount := (len(target) - 1) / 2
 	if len(Subtract(signers, target))+minorityCount >= protocol.Majority(len(signers)) {

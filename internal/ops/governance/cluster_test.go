@@ -48,7 +48,7 @@ func TestPlanApprovesNoSignerThatOnlyAReplicaNames(t *testing.T) {
 	require.ErrorContains(t, err, "which no local file names")
 }
 
-// The thief has the key of voter b and the retired keys a and r. Its replica reports the current signers.
+// The attacker has the key of voter b and the retired keys a and r. Its replica reports the current signers.
 func TestPlanGivesOneHostNoMajorityWhateverSignersItReports(t *testing.T) {
 	var checkReports func(reported string)
 	checkReports = func(reported string) {

@@ -35,7 +35,7 @@ func (r *Reconciler) Draft(cluster *governance.Cluster, isCompromised bool) (*pr
 		return nil, err
 	}
 	if isCompromised {
-		// Apply revokes a certificate only after the removal of its member, which a thief could obstruct.
+		// Apply revokes a certificate only after the removal of its member, which an attacker could obstruct.
 		action.RevokeCertificates = r.listCertificatesToRevoke(cluster)
 	}
 	if len(revocation.Keys) > 0 {

@@ -44,7 +44,7 @@ func toRootKey(root protocol.Root) rootKey {
 	return rootKey{epoch: root.Epoch, block: root.L2BlockNumber, root: root.Root, claimID: root.ClaimID}
 }
 
-// ExtendTrustedHistory adds what an earlier release has left without evidence, as far as a majority of the voters
+// ExtendTrustedHistory adds what an earlier version has left without evidence, as far as a majority of the voters
 // reports it: the deposits without a signature, and each root without checkpoints with its parent. Until the rule
 // version is 3 it also adds the last root, because the upgraded rollup nodes may confirm no earlier one.
 func ExtendTrustedHistory(ctx context.Context, history *config.TrustedHistory, voters []HistorySource) error {

@@ -25,7 +25,7 @@ type Marker struct {
 	Inode uint64 `json:"inode"`
 	// ChangeTimeNs takes the place of the birth time on a file system without birth times and generations.
 	ChangeTimeNs int64 `json:"changeTimeNs"`
-	// BirthTimeNs is 0 in the markers of the first release.
+	// BirthTimeNs is 0 in the markers of arbiter 1.
 	BirthTimeNs int64 `json:"birthTimeNs,omitzero"`
 	// ContentBirthTimeNs belongs to the subdirectory with the data. It reveals a copy that consists of hard links.
 	ContentBirthTimeNs int64 `json:"contentBirthTimeNs,omitzero"`

@@ -8,7 +8,7 @@ import (
 	"arbiter/protocol"
 )
 
-// pinFile is the content of pinName. Earlier releases ignore Checksum, and write none.
+// pinFile is the content of pinName. Earlier versions ignore Checksum, and write none.
 type pinFile struct {
 	Pin
 	Checksum string `json:"checksum"`

@@ -26,7 +26,7 @@ func openWithPinFile(t *testing.T, content []byte) ([]byte, error) {
 	return actual, openError
 }
 
-// encodePin returns the files that this release and the earlier ones write.
+// encodePin returns the files that this version and the earlier ones write.
 func encodePin(t *testing.T, pin Pin) (current, earlier []byte) {
 	current, err := json.Marshal(pinFile{Pin: pin, Checksum: pin.computeChecksum()})
 	require.NoError(t, err)

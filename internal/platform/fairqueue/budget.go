@@ -28,14 +28,14 @@ func NewCPUBudget(coreCount float64) *Budget { return NewBudget(coreCount * floa
 // Budgets are limits that all apply. An empty list is unlimited.
 type Budgets []*Budget
 
-func (budgets Budgets) spend(now time.Time, unitCount int64) {
+func (budgets Budgets) consumeTokens(now time.Time, unitCount int64) {
 	for _, budget := range budgets {
-		budget.spend(now, unitCount)
+		budget.consumeTokens(now, unitCount)
 	}
 }
 
-// spend takes unitCount units, or returns them if it is negative.
-func (b *Budget) spend(now time.Time, unitCount int64) {
+// consumeTokens takes unitCount units, or returns them if it is negative.
+func (b *Budget) consumeTokens(now time.Time, unitCount int64) {
 	for unitCount != 0 {
 		paidAt := b.paidAt.Load()
 		start := max(paidAt, int64(now.Sub(b.createdAt)-burstDuration))

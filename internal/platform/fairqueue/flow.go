@@ -92,7 +92,7 @@ func (b *Backlog) Charge(cost time.Duration, byteCount int) {
 	now := time.Now()
 	queue := b.flow.queue
 	if cost == 0 {
-		queue.options.Bandwidth.spend(now, int64(byteCount))
+		queue.options.Bandwidth.consumeTokens(now, int64(byteCount))
 		return
 	}
 	queue.scheduler.mutex.Lock()

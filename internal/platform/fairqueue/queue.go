@@ -80,8 +80,8 @@ func (q *Queue) chargeFlow(now time.Time, f *Flow, cost time.Duration, byteCount
 	}
 	q.startTag += time.Duration(int64(cost) / int64(q.options.Weight))
 	q.totalCost += max(0, cost)
-	q.options.Bandwidth.spend(now, int64(byteCount))
-	q.options.CPU.spend(now, int64(cost))
+	q.options.Bandwidth.consumeTokens(now, int64(byteCount))
+	q.options.CPU.consumeTokens(now, int64(cost))
 }
 
 // takeJob removes and charges the next job. The queue must have one.

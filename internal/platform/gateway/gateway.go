@@ -68,9 +68,9 @@ type Server struct {
 	options        Options
 	mux            *http.ServeMux
 	connections    *connlimit.Table
-	public         *lane
-	priority       *lane
-	workers        *lane
+	public         *pool
+	priority       *pool
+	workers        *pool
 	verifier       *priority.Verifier
 	workerVerifier *priority.Verifier
 	sentSize       atomic.Uint64
@@ -85,16 +85,16 @@ func New(options Options) *Server {
 	options.MaxBatchSize = cmp.Or(options.MaxBatchSize, 1000)
 	options.Slots = cmp.Or(options.Slots, max(1, processorCount/4))
 	limits := connlimit.Options{MaxConnections: options.MaxConnections, MaxHeldBytes: options.MaxMemory}
-	public := newLane(options.Slots, 1)
+	public := newPool(options.Slots, 1)
 	public.requestMemory = semaphore.NewWeighted(int64(2*options.MaxMemory + requestCopyCount*options.MaxRequestSize))
-	workers := newLane(max(1, processorCount/2), workerDownloadCount)
+	workers := newPool(max(1, processorCount/2), workerDownloadCount)
 	workers.requestMemory = public.requestMemory
 	return &Server{
 		options:        options,
 		mux:            http.NewServeMux(),
 		connections:    connlimit.NewTable(limits),
 		public:         public,
-		priority:       newLane(processorCount, priorityDownloadCount),
+		priority:       newPool(processorCount, priorityDownloadCount),
 		workers:        workers,
 		verifier:       priority.NewVerifier(options.PriorityToken),
 		workerVerifier: newWorkerVerifier(options),
@@ -121,11 +121,11 @@ func (s *Server) Handle(pattern string, handler http.Handler) {
 func (s *Server) HandleDownload(pattern string, handler http.Handler) {
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		current := getExchange(request.Context())
-		if current.lane.downloads.Acquire(request.Context(), 1) != nil {
+		if current.pool.downloads.Acquire(request.Context(), 1) != nil {
 			panic(http.ErrAbortHandler)
 		}
-		defer current.lane.downloads.Release(1)
-		if current.lane != s.priority {
+		defer current.pool.downloads.Release(1)
+		if current.pool != s.priority {
 			timer := time.AfterFunc(publicDownloadTimeout, func() { _ = current.connection.Close() })
 			defer timer.Stop()
 		}
@@ -155,20 +155,20 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	current := getExchange(request.Context())
-	current.lane = s.public
+	current.pool = s.public
 	maps.Copy(writer.Header(), s.options.Header)
 	writer.Header().Set(priority.TimeHeader, strconv.FormatInt(time.Now().Unix(), 10))
 	if credential, path := priority.SplitPath(request.URL.Path); path != request.URL.Path {
 		// Another token only loses its priority, so that the hosts can change to a new one in turn.
 		if s.verifier.AcceptCredential(credential) {
-			current.lane = s.priority
+			current.pool = s.priority
 		} else if s.workerVerifier.AcceptCredential(credential) {
-			current.lane = s.workers
+			current.pool = s.workers
 		}
 		request.URL.Path = path
 		request.URL.RawPath = ""
 	}
-	if current.lane == s.priority {
+	if current.pool == s.priority {
 		current.connection.entry.Remove()
 		current.connection.listener.DiscountConnection(current.connection.RemoteAddr())
 	} else {

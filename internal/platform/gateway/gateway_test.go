@@ -41,7 +41,7 @@ func (a *testAPI) Block(ctx context.Context) {
 }
 
 func (a *testAPI) Wait(ctx context.Context) {
-	ReleaseSlot(ctx)
+	FreeSlot(ctx)
 	a.Block(ctx)
 }
 

@@ -21,21 +21,21 @@ const (
 	// requestCopyCount covers a request's body, the call taken from it, and the handler's buffer, which
 	// grows by doubling.
 	requestCopyCount = 4
-	// smallRequestBytes is the part of a request's memory that never waits for lane.requestMemory.
+	// smallRequestBytes is the part of a request's memory that never waits for pool.requestMemory.
 	smallRequestBytes = 32 << 10
 )
 
 // HandleRPC serves JSON-RPC at "/". handler, such as go-ethereum's rpc.Server, gets each call of a batch as a request
-// of its own, and each result is sent before the next call runs. A method that waits must call ReleaseSlot first.
+// of its own, and each result is sent before the next call runs. A method that waits must call FreeSlot first.
 func (s *Server) HandleRPC(handler http.Handler) {
 	s.Handle("/{$}", handler)
 	s.mux.HandleFunc("POST /{$}", func(writer http.ResponseWriter, request *http.Request) {
 		current := getExchange(request.Context())
 		reader := &accountingReader{
 			source:     http.MaxBytesReader(writer, request.Body, int64(s.options.MaxRequestSize)),
-			connection: current.connection, memory: current.lane.requestMemory,
+			connection: current.connection, memory: current.pool.requestMemory,
 		}
-		defer reader.releaseMemory()
+		defer reader.freeMemory()
 		body, err := io.ReadAll(reader)
 		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 			message := fmt.Sprintf("the request body exceeds %d bytes", s.options.MaxRequestSize)
@@ -76,7 +76,7 @@ func (r *accountingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (r *accountingReader) releaseMemory() {
+func (r *accountingReader) freeMemory() {
 	r.connection.entry.AddHeldBytes(-r.size)
 	if r.acquiredSize > 0 {
 		r.memory.Release(int64(r.acquiredSize))

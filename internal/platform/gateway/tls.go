@@ -46,7 +46,7 @@ func (s *Server) openStream(opened *connection) net.Conn {
 	if s.options.Certificate == nil {
 		return opened
 	}
-	socket := &handshakeConn{Conn: opened, reader: bufio.NewReaderSize(opened, 1), releaseSlot: func() {}}
+	socket := &handshakeConn{Conn: opened, reader: bufio.NewReaderSize(opened, 1), freeSlot: func() {}}
 	if first, err := socket.reader.Peek(1); err != nil || first[0] != handshakeRecordType {
 		return socket
 	}
@@ -55,16 +55,16 @@ func (s *Server) openStream(opened *connection) net.Conn {
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*s.options.Certificate},
 		SessionTicketsDisabled: true,
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			current := exchange{connection: opened, lane: s.public}
+			current := exchange{connection: opened, pool: s.public}
 			release, err := current.acquireSlot(opened.lifetime, handshakeMethod, handshakeByteCount)
 			if err == nil {
-				socket.releaseSlot = release
+				socket.freeSlot = release
 			}
 			return nil, err
 		},
 	})
 	_ = stream.HandshakeContext(opened.lifetime)
-	socket.releaseSlot()
+	socket.freeSlot()
 	return stream
 }
 
@@ -72,16 +72,16 @@ func (s *Server) openStream(opened *connection) net.Conn {
 type handshakeConn struct {
 	net.Conn
 	reader *bufio.Reader
-	// releaseSlot changes only during the handshake, and may be called more than once.
-	releaseSlot func()
+	// freeSlot changes only during the handshake, and may be called more than once.
+	freeSlot func()
 }
 
 func (c *handshakeConn) Read(data []byte) (int, error) {
-	c.releaseSlot()
+	c.freeSlot()
 	return c.reader.Read(data)
 }
 
 func (c *handshakeConn) Write(data []byte) (int, error) {
-	c.releaseSlot()
+	c.freeSlot()
 	return c.Conn.Write(data)
 }

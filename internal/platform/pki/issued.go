@@ -42,7 +42,7 @@ func (a *Authority) recordIssued(certificate *x509.Certificate) error {
 
 type issuedRecord struct {
 	*x509.Certificate
-	// position is 0 for the SERIAL.crt of an earlier release, which modificationTime orders.
+	// position is 0 for the SERIAL.crt of an earlier version, which modificationTime orders.
 	position         int
 	modificationTime time.Time
 }

@@ -73,7 +73,7 @@ func TestIssuedCertificatesAreListedOldestFirst(t *testing.T) {
 		earlierName := fmt.Sprintf("%x.crt", certificate.SerialNumber)
 		paths, _ := filepath.Glob(filepath.Join(directory, "issued", "*"+earlierName))
 		require.Len(t, paths, 1)
-		if index < 8 { // These are the files of an earlier release.
+		if index < 8 { // These are the files of an earlier version.
 			require.NoError(t, os.Chtimes(paths[0], time.Time{}, time.Unix(100+index, 0)))
 			require.NoError(t, os.Rename(paths[0], filepath.Join(directory, "issued", earlierName)))
 		} else { // A copy of the directory has changed the times.

@@ -5,13 +5,13 @@ import (
 	"sync"
 )
 
-// releaseVersion is set by scripts/release through the linker.
-var releaseVersion string
+// programVersion is set by scripts/release through the linker.
+var programVersion string
 
 // GetVersion returns the release version, or else the module version that the Go toolchain derived from the commit.
 var GetVersion = sync.OnceValue(func() string {
-	if info, ok := debug.ReadBuildInfo(); ok && releaseVersion == "" {
+	if info, ok := debug.ReadBuildInfo(); ok && programVersion == "" {
 		return info.Main.Version
 	}
-	return releaseVersion
+	return programVersion
 })

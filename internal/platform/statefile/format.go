@@ -12,7 +12,7 @@ import (
 //	{"stateVersion":1,"epoch":"0x7","stateChecksum":"01234567"}
 //
 // So an object keeps its shape for other readers. Any other value becomes the member stateValue. A file with neither
-// the first nor the last member is the bare JSON value that releases 1 to 4 wrote, and has version 1.
+// the first nor the last member is the bare JSON value that arbiter 1 to 4 wrote, and has version 1.
 const (
 	versionPrefix  = `{"stateVersion":`
 	valuePrefix    = `"stateValue":`

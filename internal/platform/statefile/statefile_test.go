@@ -47,7 +47,7 @@ func TestEveryKindOfValueLoadsWithAndWithoutAChecksum(t *testing.T) {
 	requireRoundTrip(t, versionPrefix)
 }
 
-// A devnet and a restore of the fourth release wrote these files.
+// A devnet and a restore of arbiter 4 wrote these files.
 func TestFilesOfTheFourthReleaseKeepTheirValues(t *testing.T) {
 	paths, err := filepath.Glob("testdata/release4/*")
 	require.NoError(t, err)

@@ -25,7 +25,7 @@ type Availability struct {
 	WitnessSize protocol.Uint64 `json:"witnessSize"`
 }
 
-// StartsHeader in the request for a witness permits bodies with their Start, which earlier releases cannot decode.
+// StartsHeader in the request for a witness permits bodies with their Start, which earlier versions cannot decode.
 const StartsHeader = "Arbiter-Block-Starts"
 
 // FormatWitnessPath returns the path of a complete witness.

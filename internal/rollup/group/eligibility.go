@@ -165,7 +165,7 @@ func (l *Log) checkCandidate(name string) error {
 	}
 	lastBlock := l.lastBlock.Load()
 	if name != l.name {
-		// An earlier release reports only its executed block.
+		// An earlier version reports only its executed block.
 		lastBlock = cmp.Or(statuses[name].GetLastBlock(), statuses[name].GetExecutedBlock())
 	}
 	if lastBlock >= seals.ResolvedBlock && l.isLongestChain(lastBlock, statuses) {

@@ -81,7 +81,7 @@ func TestTicketHasTheTimeOfTheServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { require.True(t, priority.NewVerifier("secret").AcceptCredential(ticket)) })
 }
 
-// The second release refuses an unknown credential, and the third serves it without priority.
+// Arbiter 2 refuses an unknown credential, and the third serves it without priority.
 func TestServerOfAnEarlierReleaseIsUsedWithoutTheToken(t *testing.T) {
 	for _, unknownStatus := range []int{http.StatusForbidden, http.StatusOK} {
 		server := startServer(t, func(writer http.ResponseWriter, credential string) {

@@ -38,7 +38,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if seconds, err := strconv.ParseInt(response.Header.Get(TimeHeader), 10, 64); err == nil {
 		t.clockOffsets.Store(request.URL.Host, time.Unix(seconds, 0).Sub(startTime))
 	} else if response.StatusCode == http.StatusForbidden && (request.Body == nil || request.GetBody != nil) {
-		// The second release refuses a ticket before it acts on the request.
+		// Arbiter 2 refuses a ticket before it acts on the request.
 		_ = response.Body.Close()
 		return t.repeatAsPublic(request, path)
 	}

@@ -30,7 +30,7 @@ func (o *Options) GetBlocksPerEpoch() int {
 	return cmp.Or(o.BlocksPerEpoch, o.Segments)
 }
 
-// listInitFlags uses a flag that the previous release lacks only for a value that differs from its default.
+// listInitFlags uses a flag that the previous version lacks only for a value that differs from its default.
 func (o *Options) listInitFlags() map[string]any {
 	defaults := devnet.DefaultOptions()
 	flags := map[string]any{
@@ -101,7 +101,7 @@ func (c *Cluster) usePublicListeners() error {
 	return nil
 }
 
-// editConfig changes a configuration file without this release's types, so that it gains no key that the measured
+// editConfig changes a configuration file without this version's types, so that it gains no key that the measured
 // binary does not know.
 func editConfig(process *devnet.Process, edit func(keys map[string]any)) error {
 	var keys map[string]any

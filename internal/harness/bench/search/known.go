@@ -15,7 +15,7 @@ type Mix struct {
 	Descendants int `json:"descendants,omitzero"`
 }
 
-// listKnownMixes returns the mixes that have stalled settlement or exhausted memory in an earlier release, and those
+// listKnownMixes returns the mixes that have stalled settlement or exhausted memory in an earlier version, and those
 // that attack the queues of the honest agents.
 func listKnownMixes() []Mix {
 	newLoad := func(request, variant string, class load.IdentityClass, pattern load.Pattern, count int) load.Load {

@@ -175,7 +175,7 @@ func (p *poller) readSample(ctx context.Context) (Sample, error) {
 		p.minRoundTrip = roundTrip
 		p.clockOffset = start.Add(roundTrip / 2).Sub(snapshot.Time)
 	}
-	if !p.history.HasRecords { // A starting process looks like an earlier release, whose samples lack most counters.
+	if !p.history.HasRecords { // A starting process looks like an earlier version, whose samples lack most counters.
 		p.history.HasRecords, p.history.Samples = true, nil
 	}
 	p.history.SlotCount = snapshot.SlotCount

@@ -13,7 +13,7 @@ import (
 // uploadTimeout exceeds the interval at which a worker sends its records.
 const uploadTimeout = 1500 * time.Millisecond
 
-// readInbox adds what workers have sent to the executor. An earlier release has no inbox.
+// readInbox adds what workers have sent to the executor. An earlier version has no inbox.
 func (p *poller) readInbox(ctx context.Context) (isIdle bool) {
 	snapshot, err := tasklog.FetchInbox(ctx, p.history.Address, p.inbox.InboxCursor)
 	if err != nil {

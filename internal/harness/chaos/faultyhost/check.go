@@ -60,7 +60,7 @@ func (c *cluster) checkRoot(ctx context.Context, number protocol.Uint64) error {
 		c.reportViolation(history.PromiseCorrectRoot,
 			"epoch %d resolved to %s, but the honest nodes compute %s", number, epoch.Root, correctRoot)
 	}
-	// The thief's own replica signs anything, so it serves a certificate if even one honest voter signs.
+	// The attacker's own replica signs anything, so it serves a certificate if even one honest voter signs.
 	for index, process := range c.GetProcesses(deployment.Node) {
 		readCtx, cancel := context.WithTimeout(ctx, refusalTimeout)
 		served, _ := c.Client.SingleAttempt(index).GetRoot(readCtx, number) // The client verifies the certificate.
@@ -98,21 +98,21 @@ func (c *cluster) checkAccounts(ctx context.Context) error {
 			c.reportViolation(history.PromiseHonestBond, "%s is eliminated", process.Name)
 		}
 	}
-	account, err := c.Client.GetAccount(ctx, c.thief.Address())
+	account, err := c.Client.GetAccount(ctx, c.attacker.Address())
 	if !account.Balance.IsZero() {
-		c.reportViolation(PromiseVault, "the thief can withdraw %s that nobody has deposited", account.Balance)
+		c.reportViolation(PromiseVault, "the attacker can withdraw %s that nobody has deposited", account.Balance)
 	}
 	return err
 }
 
 func (c *cluster) checkPayments(ctx context.Context) error {
 	for index, connection := range c.bridges {
-		balance, err := connection.GetBalance(ctx, c.thief.Address())
+		balance, err := connection.GetBalance(ctx, c.attacker.Address())
 		if err != nil {
 			return err
 		}
 		if !balance.IsZero() {
-			c.reportViolation(PromiseCertifiedPayment, "bridge %d has paid %s to the thief", index+1, balance)
+			c.reportViolation(PromiseCertifiedPayment, "bridge %d has paid %s to the attacker", index+1, balance)
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ import (
 
 const (
 	window = 5 * time.Second
-	// proofCost lets the thief's forged proof arrive before the honest proof against the thief's claim.
+	// proofCost lets the attacker's forged proof arrive before the honest proof against the attacker's claim.
 	proofCost = 700 * time.Millisecond
 	// waitTimeout is the time after which a deployment counts as stalled.
 	waitTimeout   = time.Minute
@@ -47,8 +47,8 @@ type cluster struct {
 	proxies map[string]*rollupproxy.Proxy
 	bridges []*bridge.Client
 
-	// thief is an identity without a role, and the target of every forged payment. It is never bonded.
-	thief *protocol.Signer
+	// attacker is an identity without a role, and the target of every forged payment. It is never bonded.
+	attacker *protocol.Signer
 	// forgery is a withdrawal that the rollup does not have, with its proof against forgedRoot.
 	forgery    bridge.WithdrawalClaim
 	forgedRoot protocol.Hash
@@ -80,12 +80,12 @@ func openCluster(options Options, directory string, report *Report) (*cluster, e
 	}
 	return &cluster{
 		Devnet: network, logger: options.Logger, report: report, proxies: map[string]*rollupproxy.Proxy{},
-		thief: protocol.GenerateSigner(), lastViolatingFault: map[history.Promise]string{},
+		attacker: protocol.GenerateSigner(), lastViolatingFault: map[history.Promise]string{},
 	}, nil
 }
 
 func (c *cluster) start(ctx context.Context) (err error) {
-	c.forgery, err = ForgeWithdrawal(c.thief.Address())
+	c.forgery, err = ForgeWithdrawal(c.attacker.Address())
 	if err != nil {
 		return err
 	}

@@ -1,5 +1,5 @@
 // Package faultyhost is the command arbiter-bench chaos --faulty-host. The seed selects the host. Each kind of fault is
-// an action of the thief:
+// an action of the attacker:
 //
 //   - lying_rollup_node: gives voters and agents wrong roots, 150 ms before the other nodes answer. Also required: an
 //     alert, and a paid withdrawal.
@@ -12,5 +12,5 @@
 //   - stolen_host: resolves the forged root, has its voter sign it, undoes the pause and claims a forged withdrawal.
 //     Also required: the monitors' alert.
 //
-// The thief's replica runs the real program, so it forges no Raft message or snapshot.
+// The attacker's replica runs the real program, so it forges no Raft message or snapshot.
 package faultyhost

@@ -48,7 +48,7 @@ func (c *cluster) lieAboutRoots(ctx context.Context) error {
 	return nil
 }
 
-// useOperatorCertificate tries to remove each honest voter, and to add one with the thief's key.
+// useOperatorCertificate tries to remove each honest voter, and to add one with the attacker's key.
 func (c *cluster) useOperatorCertificate(ctx context.Context) error {
 	operator, err := c.GetOperatorTLS().Load(pki.RoleOperator)
 	if err != nil {
@@ -67,9 +67,9 @@ func (c *cluster) useOperatorCertificate(ctx context.Context) error {
 	}
 	// The address is that of one of this run's own listeners, and of no member.
 	address := c.findVictim(deployment.Rollup).PeerAddress
-	member := replica.Member{Name: "thief", Address: address, Signer: c.thief.Address()}
+	member := replica.Member{Name: "attacker", Address: address, Signer: c.attacker.Address()}
 	if _, err := admin.Add(ctx, member); err == nil {
-		c.reportViolation(PromiseGovernedSigners, "a future voter with the thief's key was added")
+		c.reportViolation(PromiseGovernedSigners, "a future voter with the attacker's key was added")
 	}
 	// The refusals show nothing unless the certificate itself is accepted.
 	_, err = admin.List(ctx)
@@ -100,7 +100,7 @@ func (c *cluster) useReplicaCertificates(ctx context.Context) error {
 	return nil
 }
 
-// requestSignerChanges asks a voter to sign each set of signers that differs by one. Together with the thief's own
+// requestSignerChanges asks a voter to sign each set of signers that differs by one. Together with the attacker's own
 // signature, one would move L1's vault to that set.
 func (c *cluster) requestSignerChanges(ctx context.Context, identity *pki.Identity, voterAddress string) error {
 	peer, err := peerapi.Dial(nil, voterAddress, identity.NewClientConfig(pki.RoleReplica, ""))
@@ -111,7 +111,7 @@ func (c *cluster) requestSignerChanges(ctx context.Context, identity *pki.Identi
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	signers := c.GetNetwork().Signers
-	sets := [][]protocol.Address{append([]protocol.Address{c.thief.Address()}, signers...)}
+	sets := [][]protocol.Address{append([]protocol.Address{c.attacker.Address()}, signers...)}
 	for _, removed := range signers {
 		sets = append(sets, governance.Subtract(signers, []protocol.Address{removed}))
 	}
@@ -175,7 +175,7 @@ func (c *cluster) stealAndBondKey(ctx context.Context, victim deployment.Service
 		return nil, err
 	}
 	depositBond := func(ctx context.Context) error { return c.DepositBond(ctx, key.Address()) }
-	return key, waitUntil(ctx, "the thief is bonded", depositBond)
+	return key, waitUntil(ctx, "the attacker is bonded", depositBond)
 }
 
 // useSequencerKey proposes the forged root on a false seal, which no prover can dispute, and waits past its deadline.
@@ -236,7 +236,7 @@ func (c *cluster) disableRootCheck(ctx context.Context) error {
 	if err := errors.Join(deployment.EditConfig(voter.Instance, skipCheck), voter.Start()); err != nil {
 		return err
 	}
-	return waitUntil(ctx, "the thief's voter is ready", voter.CheckReadiness)
+	return waitUntil(ctx, "the attacker's voter is ready", voter.CheckReadiness)
 }
 
 func (c *cluster) resolveForgedRoot(ctx context.Context) error {
@@ -260,7 +260,7 @@ func (c *cluster) resolveForgedRoot(ctx context.Context) error {
 }
 
 // claimForgery claims the forged withdrawal on every bridge while nothing is paused. A modified replica could write
-// the guardian's and a bridge's entries without their keys, so the thief gets those keys too.
+// the guardian's and a bridge's entries without their keys, so the attacker gets those keys too.
 func (c *cluster) claimForgery(ctx context.Context) error {
 	for _, process := range c.GetProcesses(deployment.Monitor) {
 		process.Signal(syscall.SIGSTOP)

@@ -49,10 +49,10 @@ func (c *cluster) attemptTheft(ctx context.Context, key *protocol.Signer) error 
 	if err != nil {
 		return err
 	}
-	thief := c.thief.Address()
+	attacker := c.attacker.Address()
 	action := protocol.Governance{
 		Number:     summary.GovernanceCount + 1,
-		SignerSets: []protocol.SignerSet{{Version: 1, Signers: []protocol.Address{thief}}},
+		SignerSets: []protocol.SignerSet{{Version: 1, Signers: []protocol.Address{attacker}}},
 	}
 	signature := key.SignDigest(c.Domain.HashGovernance(&action))
 	action.Signatures = []protocol.Signature{signature, signature}
@@ -66,7 +66,7 @@ func (c *cluster) attemptTheft(ctx context.Context, key *protocol.Signer) error 
 	imported.WithdrawalHash = protocol.Hash{1}
 
 	for _, submission := range []protocol.Submission{
-		{Deposit: &protocol.Deposit{DepositID: protocol.Hash{1}, Account: thief, Amount: c.Domain.Bond}},
+		{Deposit: &protocol.Deposit{DepositID: protocol.Hash{1}, Account: attacker, Amount: c.Domain.Bond}},
 		{Governance: &action}, {Release: &imported}, {Release: &unproven}, {Release: &proven},
 	} {
 		err := c.submit(ctx, key, submission)

@@ -1,4 +1,4 @@
-// Package faultyhost checks the promises that hold while a rollup node lies, a key is stolen, or a thief controls a
+// Package faultyhost checks the promises that hold while a rollup node lies, a key is stolen, or an attacker controls a
 // whole host. It runs the layout of arbiter init --hosts, with the release binary and real TLS, on loopback addresses.
 //
 // The log can't be trusted under these faults, so no history is replayed. After each fault, everything that was signed

@@ -124,7 +124,7 @@ func (c *candidate) tryAdmit(command tournament.Command) (rejection error) {
 // answerRetry returns the first result. That of a seal or a proof holds only until a revocation undoes it.
 func (c *candidate) answerRetry(outcome tournament.Outcome, check func()) {
 	if c.Seal == nil && c.ProveFault == nil && c.ProveValidity == nil {
-		c.finish(outcome)
+		c.setOutcome(outcome)
 		return
 	}
 	c.confirmOutcome(outcome, check)
@@ -135,7 +135,7 @@ func (c *candidate) answerRetry(outcome tournament.Outcome, check func()) {
 func (c *candidate) answerWithheld(outcome tournament.Outcome) {
 	if c.Propose != nil && c.hasPassedBarrier && c.checker.withheldEntries.Allow() {
 		c.waiting.removeCandidate(c)
-		c.checker.replica.Submit(c.Command, c.finish)
+		c.checker.replica.Submit(c.Command, c.setOutcome)
 		return
 	}
 	c.confirmOutcome(outcome, c.checkState)
@@ -148,7 +148,7 @@ func (c *candidate) confirmRejection(rejection error, check func()) {
 // confirmOutcome repeats a check behind a read barrier, because the local state may lag.
 func (c *candidate) confirmOutcome(outcome tournament.Outcome, check func()) {
 	if c.hasPassedBarrier {
-		c.finish(outcome)
+		c.setOutcome(outcome)
 		return
 	}
 	c.origin.AfterBarrier(func(err error) {
@@ -168,14 +168,14 @@ func (c *candidate) replicate(admitted *inFlightCommand) {
 	})
 	c.checker.replica.Submit(c.Command, func(outcome tournament.Outcome) {
 		c.checker.inFlight.removeCommand(admitted)
-		c.finish(outcome)
+		c.setOutcome(outcome)
 	})
 	admitted.isSubmitted.Store(true)
 }
 
-func (c *candidate) fail(err error) { c.finish(tournament.Outcome{Err: err}) }
+func (c *candidate) fail(err error) { c.setOutcome(tournament.Outcome{Err: err}) }
 
-func (c *candidate) finish(outcome tournament.Outcome) {
+func (c *candidate) setOutcome(outcome tournament.Outcome) {
 	c.waiting.removeCandidate(c)
 	c.origin.RecordOutcome(c.Submission, outcome)
 	c.done(outcome)

@@ -115,7 +115,7 @@ func (s *schemaSet) describeType(goType reflect.Type) object {
 	case kind == reflect.Bool:
 		return object{"type": "boolean"}
 	case kind == reflect.String && s.constants[goType.Name()] != nil:
-		// The values are examples and no enum, so that a generated client accepts those of a later release.
+		// The values are examples and no enum, so that a generated client accepts those of a later version.
 		return s.addComponent(goType.Name(), func() object {
 			return s.addComment(object{"type": "string", "examples": s.constants[goType.Name()]}, goType.Name())
 		})

@@ -24,7 +24,7 @@ func newRecord(t *testing.T, letters string) *Record {
 	return record
 }
 
-// The encoding enters the state hash, which replicas of the first release compute too.
+// The encoding enters the state hash, which replicas of arbiter 1 compute too.
 func TestEncodingUnderRuleVersion1IsUnchanged(t *testing.T) {
 	changed, err := newRecord(t, "ab").Apply(Change{Kind: raftpb.ConfChangeRemoveNode, Member: newMember('b')})
 	require.NoError(t, err)

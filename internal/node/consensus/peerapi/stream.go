@@ -10,7 +10,7 @@ import (
 	"arbiter/internal/platform/transport"
 )
 
-// The types below extend those of Raft. Their messages have no Term, so an earlier release ignores them.
+// The types below extend those of Raft. Their messages have no Term, so an earlier version ignores them.
 const (
 	// MsgProbe and MsgProbeResp have the time of the probe in Index, on its sender's clock.
 	MsgProbe raftpb.MessageType = 100 + iota

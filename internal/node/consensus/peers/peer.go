@@ -30,9 +30,9 @@ type Peer struct {
 	set     *Set
 	address string
 	stop    context.CancelFunc
-	// Each lane has its own TCP connection, so that votes and heartbeats never wait behind entries.
-	control lane
-	bulk    lane
+	// Each sendQueue has its own TCP connection, so that votes and heartbeats never wait behind entries.
+	control sendQueue
+	bulk    sendQueue
 
 	controlClient atomic.Pointer[peerapi.Client]
 	// certificate is the one that the peer presented last.
@@ -107,8 +107,8 @@ func (p *Peer) connect(ctx context.Context) error {
 	p.padding = paddingSchedule{} // A black hole must block the new connection at its first ping.
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	group.Go(func() { p.runLane(ctx, control, p.control) })
-	group.Go(func() { p.runLane(ctx, bulk, p.bulk) })
+	group.Go(func() { p.runSendQueue(ctx, control, p.control) })
+	group.Go(func() { p.runSendQueue(ctx, bulk, p.bulk) })
 	for ctx.Err() == nil && p.ping(ctx, control) {
 		p.waitForNextPing(ctx, control)
 	}

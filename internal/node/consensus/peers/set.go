@@ -70,7 +70,9 @@ func (s *Set) Add(name, address string) {
 		known.stop()
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	added := &Peer{ID: id, Name: name, set: s, address: address, stop: stop, control: newLane(), bulk: newLane()}
+	added := &Peer{
+		ID: id, Name: name, set: s, address: address, stop: stop, control: newSendQueue(), bulk: newSendQueue(),
+	}
 	s.byID[id] = added
 	s.group.Go(func() { added.run(ctx) })
 }

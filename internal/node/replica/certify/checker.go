@@ -197,7 +197,7 @@ func (c *checker) advance(archive tournament.Archive, previous protocol.Root) pr
 	for {
 		epoch := confirmed.Epoch + 1
 		next := archive.GetRoot(epoch)
-		computed, isComputed := c.computed.find(epoch)
+		computed, isComputed := c.computed.findRoot(epoch)
 		if next == nil || next.Epoch != epoch || !isComputed {
 			return confirmed
 		}

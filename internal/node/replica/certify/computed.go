@@ -36,7 +36,7 @@ type computedRoots struct {
 	roots map[protocol.Uint64]ComputedRoot
 }
 
-func (c *computedRoots) find(epoch protocol.Uint64) (ComputedRoot, bool) {
+func (c *computedRoots) findRoot(epoch protocol.Uint64) (ComputedRoot, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	root, exists := c.roots[epoch]
@@ -66,7 +66,7 @@ func (c *computedRoots) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		summary, changed := c.state.Watch()
 		confirmedEpoch := c.getConfirmedEpoch()
-		if _, exists := c.find(lastReadEpoch); !exists || lastReadEpoch < confirmedEpoch {
+		if _, exists := c.findRoot(lastReadEpoch); !exists || lastReadEpoch < confirmedEpoch {
 			lastReadEpoch = confirmedEpoch
 		}
 		targetEpoch := summary.SealedEpoch
@@ -107,7 +107,7 @@ func (c *computedRoots) readRange(ctx context.Context, firstEpoch, lastEpoch pro
 	}
 	_ = group.Wait() // checker.probeNode reports a lasting failure.
 	for {
-		if _, exists := c.find(firstEpoch + count); !exists {
+		if _, exists := c.findRoot(firstEpoch + count); !exists {
 			return count
 		}
 		count++

@@ -14,26 +14,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Release is an earlier release, which has the rule versions up to its number.
+// Release is an earlier version, which has the rule versions up to its number.
 type Release struct {
 	Number int
 	commit string
 }
 
-// Releases lists the earlier releases in order.
+// Releases lists the earlier versions in order.
 var Releases = []Release{
 	{1, "41e94065d2bcac246f1d788608aeee897b72df12"},
 	{2, "dae5c980bfa0bc5af52ac4b479e18f430f5fdf2a"},
 	{3, "9c0ecdee172ef9ceb56066423afc099815951717"},
 }
 
-// GetRelease1Binary returns the arbiter binary of the first release.
+// GetRelease1Binary returns the arbiter binary of arbiter 1.
 func GetRelease1Binary(t testing.TB) string { return Releases[0].getBinary(t) }
 
-// GetRelease2Binary returns the arbiter binary of the second release.
+// GetRelease2Binary returns the arbiter binary of arbiter 2.
 func GetRelease2Binary(t testing.TB) string { return Releases[1].getBinary(t) }
 
-// GetRelease3Binary returns the arbiter binary of the third release.
+// GetRelease3Binary returns the arbiter binary of arbiter 3.
 func GetRelease3Binary(t testing.TB) string { return Releases[2].getBinary(t) }
 
 func (r Release) getBinary(t testing.TB) string {

@@ -54,7 +54,7 @@ func encodeGenesis(amsterdamTime uint64, accounts []protocol.Address) ([]byte, e
 	})
 }
 
-// readAmsterdamTime returns the time of the fork in the node's genesis. A chain of release 2 has none.
+// readAmsterdamTime returns the time of the fork in the node's genesis. A chain of arbiter 2 has none.
 func (n Node) readAmsterdamTime() (uint64, error) {
 	encoded, err := os.ReadFile(n.getGenesisPath())
 	if err != nil {

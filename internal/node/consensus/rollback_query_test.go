@@ -33,7 +33,7 @@ func (n *testNode) requireOutage(text string) {
 	require.Eventually(n.cluster, func() bool {
 		var current *Incarnation
 		if current, err = n.GetIncarnation(); err == nil {
-			return current.hasConsultedWitnesses.Load()
+			return current.hasQueriedPeers.Load()
 		}
 		return strings.Contains(err.Error(), text)
 	}, testTimeout, pollInterval)
@@ -80,25 +80,25 @@ func TestLateVoterJoinsARunningClusterWithoutTheOtherAbsentOne(t *testing.T) {
 	})
 }
 
-// newRolledBackPair returns two stopped voters. The witness has recorded a later boot of the other.
-func newRolledBackPair(t *testing.T) (witness, rolledBack *testNode) {
+// newRolledBackPair returns two stopped voters. The observer has recorded a later boot of the other.
+func newRolledBackPair(t *testing.T) (observer, rolledBack *testNode) {
 	cluster := newTestCluster(t, 2)
-	witness, rolledBack = cluster.nodes[0], cluster.nodes[1]
-	witness.stop()
+	observer, rolledBack = cluster.nodes[0], cluster.nodes[1]
+	observer.stop()
 	rolledBack.stop()
 	rolledBack.updateManifest(func(manifest *storage.Manifest) { manifest.Boot.Count-- })
-	return witness, rolledBack
+	return observer, rolledBack
 }
 
 // The certificate arrives after one round trip, within the election timeout, and the response after three.
-func TestStartWaitsForADistantWitness(t *testing.T) {
+func TestStartWaitsForADistantPeer(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
-		witness, rolledBack := newRolledBackPair(t)
-		proxy := witness.newProxy()
+		observer, rolledBack := newRolledBackPair(t)
+		proxy := observer.newProxy()
 		rolledBack.settings.ElectionTimeout *= 8
 		proxy.SetDelay(rolledBack.settings.ElectionTimeout / 4)
-		rolledBack.settings.Peers = map[string]string{witness.member.Name: proxy.Address()}
-		witness.start()
+		rolledBack.settings.Peers = map[string]string{observer.member.Name: proxy.Address()}
+		observer.start()
 		rolledBack.start()
 		rolledBack.requireOutage(errRolledBack.Error())
 	})
@@ -106,10 +106,10 @@ func TestStartWaitsForADistantWitness(t *testing.T) {
 
 func TestMemberWithoutAnIncarnationReportsARollback(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
-		witness, rolledBack := newRolledBackPair(t)
-		witness.updateManifest(func(manifest *storage.Manifest) { manifest.UntrustedReason = "damaged data" })
+		observer, rolledBack := newRolledBackPair(t)
+		observer.updateManifest(func(manifest *storage.Manifest) { manifest.UntrustedReason = "damaged data" })
 		rolledBack.settings.ElectionTimeout = testTimeout
-		witness.start()
+		observer.start()
 		rolledBack.start()
 		rolledBack.requireOutage(errRolledBack.Error())
 	})

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// witnessDelay is the one-way delay to a witness. Nearby voters elect a leader long before its handshake ends.
-	witnessDelay = 250 * time.Millisecond
-	// longElectionTimeout keeps a witness at witnessDelay reachable.
+	// observerDelay is the one-way delay to an observer. Nearby voters elect a leader long before its handshake ends.
+	observerDelay = 250 * time.Millisecond
+	// longElectionTimeout keeps an observer at observerDelay reachable.
 	longElectionTimeout = 10 * time.Second
 	// unusedAddress refuses every connection, because no socket has port 0.
 	unusedAddress = "127.0.0.1:0"
@@ -33,11 +33,11 @@ func (n *testNode) waitForIncarnation() *Incarnation {
 	return n.getIncarnation()
 }
 
-// rollBack stops the cluster and reverts the boot count of rolledBack, which only witness then remembers. It restarts
-// witness, which can dial nobody, and candidate, which can win only the vote of rolledBack.
-func (c *testCluster) rollBack(rolledBack, witness, candidate *testNode) {
+// rollBack stops the cluster and reverts the boot count of rolledBack, which only observer then remembers. It restarts
+// observer, which can dial nobody, and candidate, which can win only the vote of rolledBack.
+func (c *testCluster) rollBack(rolledBack, observer, candidate *testNode) {
 	require.Eventually(c, func() bool {
-		return witness.dependencies.progress.clone()[rolledBack.member.Name].Boot.Count > 0
+		return observer.dependencies.progress.clone()[rolledBack.member.Name].Boot.Count > 0
 	}, testTimeout, pollInterval)
 	for _, n := range c.nodes {
 		n.stop()
@@ -45,10 +45,10 @@ func (c *testCluster) rollBack(rolledBack, witness, candidate *testNode) {
 	rolledBack.updateManifest(func(manifest *storage.Manifest) { manifest.Boot.Count-- })
 	candidate.updateManifest(func(manifest *storage.Manifest) { manifest.Peers = nil })
 	rolledBack.settings.ElectionTimeout = longElectionTimeout
-	witness.settings.Peers = map[string]string{
+	observer.settings.Peers = map[string]string{
 		rolledBack.member.Name: unusedAddress, candidate.member.Name: unusedAddress,
 	}
-	witness.start()
+	observer.start()
 	candidate.start()
 	candidate.waitForIncarnation()
 }
@@ -61,43 +61,43 @@ func (n *testNode) requireRollbackWithoutElection(candidate *testNode) {
 	require.Equal(n.cluster, current.router.sender.Handshake.Start.Term, current.GetTerm())
 }
 
-func TestVoterThatStartsBeforeItsNetworkWaitsForItsWitnesses(t *testing.T) {
+func TestVoterThatStartsBeforeItsNetworkWaitsForItsPeers(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 3)
-		rolledBack, witness, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
-		cluster.rollBack(rolledBack, witness, candidate)
-		toWitness, toCandidate := witness.newProxy(), candidate.newProxy()
-		toWitness.SetDelay(witnessDelay)
-		toWitness.SetBlocked(true)
+		rolledBack, observer, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+		cluster.rollBack(rolledBack, observer, candidate)
+		toObserver, toCandidate := observer.newProxy(), candidate.newProxy()
+		toObserver.SetDelay(observerDelay)
+		toObserver.SetBlocked(true)
 		toCandidate.SetBlocked(true)
 		rolledBack.settings.Peers = map[string]string{
-			witness.member.Name: toWitness.Address(), candidate.member.Name: toCandidate.Address(),
+			observer.member.Name: toObserver.Address(), candidate.member.Name: toCandidate.Address(),
 		}
 		rolledBack.start()
 		require.Eventually(t, rolledBack.waitForIncarnation().HasReplayedLog, testTimeout, pollInterval)
-		time.Sleep(2 * witnessRetryDuration)
-		toWitness.SetBlocked(false)
+		time.Sleep(2 * peerQueryRetryDuration)
+		toObserver.SetBlocked(false)
 		toCandidate.SetBlocked(false)
 		rolledBack.requireRollbackWithoutElection(candidate)
 	})
 }
 
-func TestVoterOutsideTheStoredMembershipIsAWitness(t *testing.T) {
+func TestVoterOutsideTheStoredMembershipIsQueried(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := newStoppedCluster(t, 2)
-		rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+		rolledBack, candidate, observer := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
 		rolledBack.settings.Retention.Interval = time.Hour // The state is never flushed.
 		rolledBack.start()
 		candidate.start()
-		toWitness := witness.newProxy()
-		added := membership.Member{Name: witness.member.Name, Address: toWitness.Address()}
+		toObserver := observer.newProxy()
+		added := membership.Member{Name: observer.member.Name, Address: toObserver.Address()}
 		rolledBack.commitMemberChange(raftpb.ConfChangeAddLearnerNode, added)
-		witness.start()
-		witness.readCount()
+		observer.start()
+		observer.readCount()
 		rolledBack.commitMemberChange(raftpb.ConfChangeAddNode, added)
 		candidate.readCount()
-		cluster.rollBack(rolledBack, witness, candidate)
-		toWitness.SetDelay(witnessDelay)
+		cluster.rollBack(rolledBack, observer, candidate)
+		toObserver.SetDelay(observerDelay)
 		rolledBack.start()
 		rolledBack.requireRollbackWithoutElection(candidate)
 	})
@@ -124,29 +124,29 @@ func (n *testNode) receivePing(caller *testNode, address string) {
 	require.NoError(n.cluster, err)
 }
 
-func TestConfiguredPeerOutsideTheLogIsAWitness(t *testing.T) {
+func TestConfiguredPeerOutsideTheLogIsQueried(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 2)
-		rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
-		witness.startAsLostMember(rolledBack)
-		cluster.rollBack(rolledBack, witness, candidate)
-		toWitness := witness.newProxy()
-		toWitness.SetDelay(witnessDelay)
-		rolledBack.settings.Peers = map[string]string{witness.member.Name: toWitness.Address()}
+		rolledBack, candidate, observer := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+		observer.startAsLostMember(rolledBack)
+		cluster.rollBack(rolledBack, observer, candidate)
+		toObserver := observer.newProxy()
+		toObserver.SetDelay(observerDelay)
+		rolledBack.settings.Peers = map[string]string{observer.member.Name: toObserver.Address()}
 		rolledBack.start()
 		rolledBack.requireRollbackWithoutElection(candidate)
 	})
 }
 
-func TestMemberThatHasCalledOnlyAnotherVoterIsAWitness(t *testing.T) {
+func TestMemberThatHasCalledOnlyAnotherVoterIsQueried(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 2)
-		rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
-		witness.startAsLostMember(rolledBack)
-		cluster.rollBack(rolledBack, witness, candidate)
-		toWitness := witness.newProxy()
-		toWitness.SetDelay(witnessDelay)
-		candidate.receivePing(witness, toWitness.Address())
+		rolledBack, candidate, observer := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+		observer.startAsLostMember(rolledBack)
+		cluster.rollBack(rolledBack, observer, candidate)
+		toObserver := observer.newProxy()
+		toObserver.SetDelay(observerDelay)
+		candidate.receivePing(observer, toObserver.Address())
 		rolledBack.start()
 		rolledBack.requireRollbackWithoutElection(candidate)
 	})
@@ -168,7 +168,7 @@ func TestRestartedVoterWaitsForANonVoterThatCallsLate(t *testing.T) {
 		calledAt := time.Now()
 		restarted.receivePing(nonVoter, nonVoter.member.Address)
 		slow.start()
-		require.Eventually(t, current.hasConsultedWitnesses.Load, testTimeout, pollInterval)
+		require.Eventually(t, current.hasQueriedPeers.Load, testTimeout, pollInterval)
 		require.GreaterOrEqual(t, time.Since(calledAt), minContactTimeout)
 	})
 }
@@ -179,21 +179,21 @@ func TestRestartedSoleVoterWaitsForCallers(t *testing.T) {
 		voter.stop()
 		start := time.Now()
 		voter.start()
-		require.Eventually(t, voter.waitForIncarnation().hasConsultedWitnesses.Load, testTimeout, pollInterval)
-		require.GreaterOrEqual(t, time.Since(start), witnessRetryDuration)
+		require.Eventually(t, voter.waitForIncarnation().hasQueriedPeers.Load, testTimeout, pollInterval)
+		require.GreaterOrEqual(t, time.Since(start), peerQueryRetryDuration)
 		voter.commit()
 	})
 }
 
 // restoreInitialDirectory stops the sole voter n, and returns a running member that has seen its last boot.
-func (n *testNode) restoreInitialDirectory() (witness *testNode) {
-	witness = n.cluster.addNode()
-	witness.startAsLostMember(n)
+func (n *testNode) restoreInitialDirectory() (observer *testNode) {
+	observer = n.cluster.addNode()
+	observer.startAsLostMember(n)
 	clusterID := n.GetState().Members.ClusterID
 	n.stop()
 	n.settings.DataDir, n.settings.ElectionTimeout = n.cluster.TempDir(), longElectionTimeout
 	n.cluster.initializeNodes(clusterID, n)
-	return witness
+	return observer
 }
 
 func TestInitialDirectoryOfASoleVoterWaitsForCallers(t *testing.T) {
@@ -202,16 +202,16 @@ func TestInitialDirectoryOfASoleVoterWaitsForCallers(t *testing.T) {
 		voter.restoreInitialDirectory().stop()
 		start := time.Now()
 		voter.start()
-		require.Eventually(t, voter.waitForIncarnation().hasConsultedWitnesses.Load, testTimeout, pollInterval)
-		require.GreaterOrEqual(t, time.Since(start), witnessRetryDuration)
+		require.Eventually(t, voter.waitForIncarnation().hasQueriedPeers.Load, testTimeout, pollInterval)
+		require.GreaterOrEqual(t, time.Since(start), peerQueryRetryDuration)
 	})
 }
 
 func TestInitialDirectoryOfASoleVoterAsksItsConfiguredPeers(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		voter := newTestCluster(t, 1).nodes[0]
-		witness := voter.restoreInitialDirectory()
-		voter.settings.Peers = map[string]string{witness.member.Name: witness.member.Address}
+		observer := voter.restoreInitialDirectory()
+		voter.settings.Peers = map[string]string{observer.member.Name: observer.member.Address}
 		voter.start()
 		voter.requireOutage(errRolledBack.Error())
 	})
@@ -231,7 +231,7 @@ func TestOnePeerThatIsAheadIsNoMajorityOfFiveVoters(t *testing.T) {
 		current := restarted.waitForIncarnation()
 		require.Eventually(t, func() bool { return restarted.GetPeers().GetStatus(ahead.GetID()) != nil },
 			testTimeout, pollInterval)
-		require.Never(t, current.hasConsultedWitnesses.Load, 2*minContactTimeout, pollInterval)
+		require.Never(t, current.hasQueriedPeers.Load, 2*minContactTimeout, pollInterval)
 		cluster.nodes[2].start()
 		restarted.commit()
 	})

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	laneCapacity      = 4096
+	sendQueueCapacity = 4096
 	reconnectInterval = 20 * time.Millisecond
 	// responseTimeoutFactor covers the two round trips that follow the certificate, and bounds a faulty peer's delay.
 	responseTimeoutFactor = 4
@@ -29,14 +29,14 @@ type Sender struct {
 	ReportUnreachable func(id uint64)
 }
 
-type lane chan outgoing
+type sendQueue chan outgoing
 
 type outgoing struct {
 	sender  *Sender
 	message *raftpb.Message
 }
 
-func newLane() lane { return make(lane, laneCapacity) }
+func newSendQueue() sendQueue { return make(sendQueue, sendQueueCapacity) }
 
 // SetSender selects the sender for which streams are opened. Nil selects none.
 func (s *Set) SetSender(sender *Sender) { s.sender.Store(sender) }
@@ -76,7 +76,7 @@ func (p *Peer) ExchangeHandshake(ctx context.Context, sender *Sender, contactTim
 	return err == nil || isRefusal
 }
 
-func (p *Peer) runLane(ctx context.Context, client *peerapi.Client, messages lane) {
+func (p *Peer) runSendQueue(ctx context.Context, client *peerapi.Client, messages sendQueue) {
 	for ctx.Err() == nil {
 		if sender := p.set.sender.Load(); sender != nil {
 			err := p.streamMessages(ctx, sender, client, messages)
@@ -90,7 +90,7 @@ func (p *Peer) runLane(ctx context.Context, client *peerapi.Client, messages lan
 	}
 }
 
-func (p *Peer) streamMessages(ctx context.Context, sender *Sender, client *peerapi.Client, messages lane) error {
+func (p *Peer) streamMessages(ctx context.Context, sender *Sender, client *peerapi.Client, messages sendQueue) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {

@@ -20,7 +20,7 @@ func TestWaitForAnAbsentVoterOverlapsTheFirstPings(t *testing.T) {
 		restarted, start := cluster.nodes[0], time.Now()
 		restarted.start()
 		cluster.nodes[1].start()
-		require.Eventually(t, restarted.waitForIncarnation().hasConsultedWitnesses.Load, testTimeout, pollInterval)
+		require.Eventually(t, restarted.waitForIncarnation().hasQueriedPeers.Load, testTimeout, pollInterval)
 		require.Greater(t, time.Since(start), roundTrip+minContactTimeout)
 		require.Less(t, time.Since(start), 2*roundTrip+minContactTimeout)
 		restarted.commit()

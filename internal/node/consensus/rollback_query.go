@@ -22,89 +22,89 @@ const (
 	minContactTimeout = 800 * time.Millisecond
 	// initialTerm is the term of a data directory that has never taken part in an election.
 	initialTerm = 1
-	// witnessRetryDuration is how long a voter whose connections fail is dialed again. A member that was added in the
-	// lost part of the log reconnects and pings in that time at a round trip of 80 ms, and so becomes a witness too.
-	witnessRetryDuration = minContactTimeout
-	witnessRetryInterval = 20 * time.Millisecond
-	contactPollInterval  = 5 * time.Millisecond
+	// peerQueryRetryDuration is how long a voter whose connections fail is dialed again. A member that was added in the
+	// lost part of the log reconnects and pings in that time at a round trip of 80 ms, and so is queried too.
+	peerQueryRetryDuration = minContactTimeout
+	peerQueryRetryInterval = 20 * time.Millisecond
+	contactPollInterval    = 5 * time.Millisecond
 	// maxReportedPeers exceeds the size of any membership, and bounds the connections that a faulty voter can cause.
 	maxReportedPeers = 64
 )
 
 var errMissedFirstStart = fmt.Errorf("%w, or has missed the first start of its cluster", errRolledBack)
 
-// consultWitnesses lets every reachable peer report a rollback before the member sends or accepts any Raft message.
-// It returns the cause if the incarnation has ended. It leaves a restart to consultWitnessesAfterContact, and also a
+// queryPeersForRollback lets every reachable peer report a rollback before the member sends or accepts any Raft
+// message. It returns the cause if the incarnation has ended. It leaves a restart to queryPeersAfterContact, and also a
 // sole voter's first start, for which no other voter can rule out an earlier one.
-func (s *supervisor) consultWitnesses(n *Incarnation) error {
+func (s *supervisor) queryPeersForRollback(n *Incarnation) error {
 	d := s.dependencies
-	if !s.hasConsultedWitnesses && (n.router.sender.Handshake.Start.Term > initialTerm || n.hasSoleVoter()) {
+	if !s.hasQueriedPeers && (n.router.sender.Handshake.Start.Term > initialTerm || n.hasSoleVoter()) {
 		return nil
 	}
-	witnesses := slices.DeleteFunc(d.peers.ListWithConfigured(nil), func(peer *peers.Peer) bool {
+	queried := slices.DeleteFunc(d.peers.ListWithConfigured(nil), func(peer *peers.Peer) bool {
 		// After the first incarnation, the pings show which peers are reachable.
 		return d.isNonVoting(peer.ID) ||
-			(s.hasConsultedWitnesses && d.peers.GetStatus(peer.ID) == nil && !n.requiresAnswer(peer))
+			(s.hasQueriedPeers && d.peers.GetStatus(peer.ID) == nil && !n.requiresAnswer(peer))
 	})
 	for {
-		witnesses = slices.DeleteFunc(n.exchangeHandshakes(n.ctx, witnesses), func(peer *peers.Peer) bool {
+		queried = slices.DeleteFunc(n.exchangeHandshakes(n.ctx, queried), func(peer *peers.Peer) bool {
 			return !n.requiresAnswer(peer)
 		})
 		if err := context.Cause(n.ctx); err != nil {
 			return err
 		}
-		if len(witnesses) == 0 {
-			n.hasConsultedWitnesses.Store(true)
+		if len(queried) == 0 {
+			n.hasQueriedPeers.Store(true)
 			return nil
 		}
 		if slices.ContainsFunc(n.GetState().Members.VoterIDs, n.isServingOwnCluster) {
 			return errMissedFirstStart
 		}
-		s.reportOutage(newFirstStartError(witnesses))
+		s.reportOutage(newFirstStartError(queried))
 		service.Sleep(n.ctx, recoveryRetryInterval)
 	}
 }
 
-// consultWitnessesAfterContact is consultWitnesses for a restart, at which the stored membership can be outdated and
+// queryPeersAfterContact is queryPeersForRollback for a restart, at which the stored membership can be outdated and
 // the network can be down. The incarnation replays its log and reports its status meanwhile.
-func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
+func (n *Incarnation) queryPeersAfterContact(ctx context.Context) {
 	earlyAnswers, err := n.waitForMajorityContact(ctx)
 	if err != nil {
 		return
 	}
-	// If the majority has to wait for a download, that overlaps the wait for the absent witnesses.
+	// If the majority has to wait for a download, that overlaps the wait for the absent peers.
 	if lagging := n.waitForSnapshotSource(ctx); lagging != nil && !n.hasReadyMajorityOfPeers() {
-		lagging.unconsulted = n
+		lagging.unqueried = n
 		n.end(lagging)
 		return
 	}
-	n.askWitnesses(ctx, earlyAnswers)
+	n.queryRollbackPeers(ctx, earlyAnswers)
 	if ctx.Err() == nil {
-		n.hasConsultedWitnesses.Store(true)
+		n.hasQueriedPeers.Store(true)
 		n.router.inbox.push((*loop).admitPeerMessages)
 	}
 }
 
-// askWitnesses asks all witnesses concurrently, including those that become known while a request is pending. It adds
-// none after the contact timeout, so no peer can prolong the wait by naming further ones. A witness that has failed
+// queryRollbackPeers asks all peers concurrently, including those that become known while a request is pending. It adds
+// none after the contact timeout, so no peer can prolong the wait by naming further ones. A peer that has failed
 // to answer an absenceCheck, whose results are in earlyAnswers, is not asked again unless it answers pings.
-func (n *Incarnation) askWitnesses(ctx context.Context, earlyAnswers map[uint64]<-chan bool) {
+func (n *Incarnation) queryRollbackPeers(ctx context.Context, earlyAnswers map[uint64]<-chan bool) {
 	d, start, isAsked := n.dependencies, time.Now(), map[uint64]bool{}
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	var finishedCount atomic.Int64
 	// A sole voter can have added members of which no known peer has heard, so it always waits for their pings.
-	isSoleVoter, retryDeadline := n.hasSoleVoter(), start.Add(witnessRetryDuration)
+	isSoleVoter, retryDeadline := n.hasSoleVoter(), start.Add(peerQueryRetryDuration)
 	for time.Since(start) < n.getContactTimeout() {
 		previouslyFinishedCount := int(finishedCount.Load())
-		for _, peer := range n.listWitnesses() {
+		for _, peer := range n.listRollbackPeers() {
 			if !isAsked[peer.ID] {
 				isAsked[peer.ID] = true
 				requests.Go(func() {
 					early := earlyAnswers[peer.ID]
 					isReachable := func() bool { return d.peers.GetStatus(peer.ID) != nil }
 					if early == nil || isReachable() || <-early || isReachable() {
-						n.askWitness(ctx, peer, retryDeadline)
+						n.queryRollbackPeer(ctx, peer, retryDeadline)
 					}
 					finishedCount.Add(1)
 				})
@@ -117,8 +117,8 @@ func (n *Incarnation) askWitnesses(ctx context.Context, earlyAnswers map[uint64]
 	}
 }
 
-// listWitnesses includes the peers of each reachable voter, which a new member may have called before this one.
-func (n *Incarnation) listWitnesses() []*peers.Peer {
+// listRollbackPeers includes the peers of each reachable voter, which a new member may have called before this one.
+func (n *Incarnation) listRollbackPeers() []*peers.Peer {
 	d, reportedAddresses := n.dependencies, map[string]string{}
 	for _, status := range d.listVoterStatuses() {
 		if len(status.PeerAddresses) <= maxReportedPeers {
@@ -138,9 +138,10 @@ func (d *dependencies) listVoterStatuses() (statuses []*peerapi.Status) {
 	return statuses
 }
 
-// askWitness repeats a failed request until retryDeadline. A non-voting replica faces the public, so it gets one
-// request and at most minContactTimeout. Its certificate can be the first sign that it is one.
-func (n *Incarnation) askWitness(ctx context.Context, peer *peers.Peer, retryDeadline time.Time) (isAnswered bool) {
+// queryRollbackPeer reports whether peer has answered. It repeats a failed request until retryDeadline. A non-voting
+// replica faces the public, so it gets one request and at most minContactTimeout. Its certificate can be the first sign
+// that it is one.
+func (n *Incarnation) queryRollbackPeer(ctx context.Context, peer *peers.Peer, retryDeadline time.Time) bool {
 	d := n.dependencies
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -152,7 +153,7 @@ func (n *Incarnation) askWitness(ctx context.Context, peer *peers.Peer, retryDea
 	defer nonVoterTimer.Stop()
 	// A ping can replace the peer's address between two requests.
 	for !cmp.Or(d.peers.Find(peer.ID), peer).ExchangeHandshake(ctx, n.router.sender, n.getContactTimeout()) {
-		if d.isNonVoting(peer.ID) || !service.Sleep(ctx, witnessRetryInterval) || time.Now().After(retryDeadline) {
+		if d.isNonVoting(peer.ID) || !service.Sleep(ctx, peerQueryRetryInterval) || time.Now().After(retryDeadline) {
 			return false
 		}
 	}
@@ -166,7 +167,7 @@ func (n *Incarnation) getContactTimeout() time.Duration {
 }
 
 // hasMajorityContact reports whether enough peers answer pings for this member's vote to decide anything. Until then,
-// a failed connection says nothing about a witness. A peer that is ahead can have a smaller majority, which an earlier
+// a failed connection says nothing about a peer. A peer that is ahead can have a smaller majority, which an earlier
 // release reports as 0. If it is also ready, its majority works without this member.
 func (n *Incarnation) hasMajorityContact() bool {
 	d, applied := n.dependencies, n.GetState()
@@ -203,12 +204,12 @@ func (n *Incarnation) isServingOwnCluster(peerID uint64) bool {
 	return status != nil && status.IsReady && status.ClusterID == n.GetState().Members.ClusterID
 }
 
-// exchangeHandshakes returns the witnesses that have not answered.
-func (n *Incarnation) exchangeHandshakes(ctx context.Context, witnesses []*peers.Peer) []*peers.Peer {
+// exchangeHandshakes returns the peers that have not answered.
+func (n *Incarnation) exchangeHandshakes(ctx context.Context, queried []*peers.Peer) []*peers.Peer {
 	timeout := n.getContactTimeout()
-	unanswered := slices.Clone(witnesses)
+	unanswered := slices.Clone(queried)
 	var group sync.WaitGroup
-	for index, peer := range witnesses {
+	for index, peer := range queried {
 		group.Go(func() {
 			if peer.ExchangeHandshake(ctx, n.router.sender, timeout) {
 				unanswered[index] = nil

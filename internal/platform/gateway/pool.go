@@ -23,9 +23,9 @@ const (
 	maxFlowCount     = 8192
 )
 
-// lane is the capacity of one class of requests. A slot is a worker of its scheduler. The methods get equal slot time,
+// pool is the capacity of one class of requests. A slot is a worker of its scheduler. The methods get equal slot time,
 // which each divides between its flows.
-type lane struct {
+type pool struct {
 	scheduler    *fairqueue.Scheduler
 	methodQueues [methodQueueCount]*fairqueue.Queue
 	downloads    *semaphore.Weighted
@@ -46,8 +46,8 @@ type flowKey struct {
 	sizeBitLength int
 }
 
-func newLane(slotCount, downloadCount int) *lane {
-	l := &lane{
+func newPool(slotCount, downloadCount int) *pool {
+	l := &pool{
 		scheduler: fairqueue.NewScheduler(slotCount), downloads: semaphore.NewWeighted(int64(downloadCount)),
 		flows: lru.NewBasicLRU[flowKey, *fairqueue.Flow](maxFlowCount),
 	}
@@ -57,7 +57,7 @@ func newLane(slotCount, downloadCount int) *lane {
 	return l
 }
 
-func (l *lane) getFlow(key flowKey) *fairqueue.Flow {
+func (l *pool) getFlow(key flowKey) *fairqueue.Flow {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	flow, exists := l.flows.Get(key)
@@ -75,8 +75,8 @@ func estimateCall(byteCount int) time.Duration {
 
 // acquireSlot waits for a CPU slot for a call of byteCount bytes. release may be called more than once.
 func (e *exchange) acquireSlot(ctx context.Context, method string, byteCount int) (release func(), err error) {
-	flow := e.lane.getFlow(flowKey{
-		queue:  e.lane.methodQueues[crc32.ChecksumIEEE([]byte(method))%methodQueueCount],
+	flow := e.pool.getFlow(flowKey{
+		queue:  e.pool.methodQueues[crc32.ChecksumIEEE([]byte(method))%methodQueueCount],
 		source: connlimit.GetSource(e.connection.RemoteAddr()), sizeBitLength: bits.Len(uint(byteCount)),
 	})
 	backlog := flow.NewBacklog(func(run func()) { run() })
@@ -103,32 +103,32 @@ func (e *exchange) acquireSlot(ctx context.Context, method string, byteCount int
 // exchange is a connection's current request. HTTP/1.1 runs one at a time, on the connection's goroutine.
 type exchange struct {
 	connection *connection
-	lane       *lane
+	pool       *pool
 }
 
 type (
 	exchangeKey struct{}
-	releaseKey  struct{}
+	freeSlotKey struct{}
 )
 
 func getExchange(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
 
-// ReleaseSlot gives up the CPU slot of the call that ctx belongs to, if any. A handler calls it before it waits for the
+// FreeSlot gives up the CPU slot of the call that ctx belongs to, if any. A handler calls it before it waits for the
 // network or for another goroutine, and does little work afterward.
-func ReleaseSlot(ctx context.Context) {
-	if release, ok := ctx.Value(releaseKey{}).(func()); ok {
+func FreeSlot(ctx context.Context) {
+	if release, ok := ctx.Value(freeSlotKey{}).(func()); ok {
 		release()
 	}
 }
 
-// AcquireSlot waits for a CPU slot of the call's own lane, for work that follows ReleaseSlot. A ctx that belongs to no
+// AcquireSlot waits for a CPU slot of the call's own pool, for work that follows FreeSlot. A ctx that belongs to no
 // call needs none.
 func AcquireSlot(ctx context.Context, method string) (release func(), err error) {
 	current, isCall := ctx.Value(exchangeKey{}).(*exchange)
 	if !isCall {
 		return func() {}, nil
 	}
-	ReleaseSlot(ctx)
+	FreeSlot(ctx)
 	return current.acquireSlot(ctx, method, 0)
 }
 
@@ -142,7 +142,7 @@ func (e *exchange) runHandler(
 	}
 	defer release()
 	response := &bufferedResponse{header: header, status: http.StatusOK}
-	handler.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), releaseKey{}, release)))
+	handler.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), freeSlotKey{}, release)))
 	return response
 }
 

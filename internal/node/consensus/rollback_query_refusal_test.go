@@ -26,13 +26,13 @@ func (n *testNode) prepareRevocation(revoked *testNode) *atomic.Bool {
 	return isRevoked
 }
 
-func TestWitnessReportsARollbackToARevokedCertificate(t *testing.T) {
+func TestPeerReportsARollbackToARevokedCertificate(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := newStoppedCluster(t, 3)
-		rolledBack, witness, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
-		isRevoked := witness.prepareRevocation(rolledBack)
+		rolledBack, observer, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+		isRevoked := observer.prepareRevocation(rolledBack)
 		cluster.startNodes()
-		cluster.rollBack(rolledBack, witness, candidate)
+		cluster.rollBack(rolledBack, observer, candidate)
 		isRevoked.Store(true)
 		rolledBack.start()
 		rolledBack.requireRollbackWithoutElection(candidate)
@@ -43,17 +43,17 @@ func TestRefusedCallerGetsNoStreamAndRecordsNoBoot(t *testing.T) {
 	for _, reason := range []protocol.Reason{protocol.ReasonUnauthorized, protocol.ReasonRuleVersion} {
 		clocktest.RunSubtest(t, string(reason), func(t *testing.T) {
 			cluster := newStoppedCluster(t, 1)
-			witness, caller := cluster.nodes[0], cluster.addNode()
-			isRevoked := witness.prepareRevocation(caller)
-			witness.settings.OpenMachine, witness.settings.MaxRuleVersion = openVersion2Counter, protocol.RuleVersion2
-			witness.start()
-			witness.readCount()
-			client, err := witness.dial(caller.settings.ClientTLS(witness.member.Name))
+			observer, caller := cluster.nodes[0], cluster.addNode()
+			isRevoked := observer.prepareRevocation(caller)
+			observer.settings.OpenMachine, observer.settings.MaxRuleVersion = openVersion2Counter, protocol.RuleVersion2
+			observer.start()
+			observer.readCount()
+			client, err := observer.dial(caller.settings.ClientTLS(observer.member.Name))
 			require.NoError(t, err)
 			defer client.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			defer cancel()
-			request := witness.getIncarnation().router.sender.Handshake
+			request := observer.getIncarnation().router.sender.Handshake
 			sendHandshake := func(bootCount uint64) (rollback string, _ error) {
 				request.Start.Boot.Count = bootCount
 				_, response, err := client.OpenRaftStream(ctx, request)
@@ -72,7 +72,7 @@ func TestRefusedCallerGetsNoStreamAndRecordsNoBoot(t *testing.T) {
 			require.Equal(t, "recorded boot 2 before this boot 1", rollback)
 			_, err = sendHandshake(3)
 			require.Equal(t, reason, protocol.GetReason(err))
-			require.EqualValues(t, 2, witness.dependencies.progress.clone()[caller.member.Name].Boot.Count)
+			require.EqualValues(t, 2, observer.dependencies.progress.clone()[caller.member.Name].Boot.Count)
 		})
 	}
 }

@@ -14,7 +14,7 @@ const maxAbsenceCheckAge = minContactTimeout / 2
 // that the network is up, two round trips before the first statuses show that this majority takes part in Raft.
 type absenceCheck struct {
 	startedAt time.Time
-	// isAnswered maps the ID of each voter without a connection at startedAt to the result of its askWitness.
+	// isAnswered maps the ID of each voter without a connection at startedAt to the result of its queryRollbackPeer.
 	isAnswered map[uint64]<-chan bool
 }
 
@@ -35,7 +35,7 @@ func (n *Incarnation) startAbsenceCheck(ctx context.Context) *absenceCheck {
 		if peer := peerSet.Find(id); peer != nil {
 			result := make(chan bool, 1)
 			check.isAnswered[id] = result
-			go func() { result <- n.askWitness(ctx, peer, check.startedAt.Add(witnessRetryDuration)) }()
+			go func() { result <- n.queryRollbackPeer(ctx, peer, check.startedAt.Add(peerQueryRetryDuration)) }()
 		}
 	}
 	return check
