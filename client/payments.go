@@ -96,6 +96,14 @@ func (c *Client) StreamPayments(
 			yield(Payment{}, errors.New("a payer must pin Signers and GenesisHash, and verify certificates"))
 			return
 		}
+		domain, err := c.GetDomain(ctx)
+		if err == nil && domain.Vault != nil {
+			err = errors.New("the deployment has a vault, so its portal pays every withdrawal, and no other payer may")
+		}
+		if err != nil {
+			yield(Payment{}, err)
+			return
+		}
 		s := &paymentStream{verifyLink: c.VerifyLink, genesisHash: c.options.GenesisHash, hold: hold}
 		for _, endpoint := range opstack.RemoveDuplicateURLs(c.options.Endpoints) {
 			s.replicas = append(s.replicas, c.SingleAttempt(slices.Index(c.options.Endpoints, endpoint)))

@@ -91,6 +91,13 @@ func importReleases(
 	case "from-file":
 		source = bridge.NewFileSource(path)
 	}
+	network, err := cliutil.LoadNetwork(command)
+	if err == nil {
+		err = bridge.CheckMayOpenList(ctx, arbiter, network)
+	}
+	if err != nil {
+		return err
+	}
 	releaseCount, err := bridge.ImportReleases(ctx, arbiter, signer, source)
 	if err == nil && selected[0] == "from-bridge" {
 		err = bridge.ReconcileRestore(ctx, arbiter, signer, settings)

@@ -14,7 +14,6 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
-	"arbiter/internal/rollup"
 	"arbiter/protocol"
 )
 
@@ -120,6 +119,11 @@ func createDeployment(ctx context.Context, command *cli.Command, options *deploy
 	if err != nil {
 		return err
 	}
+	if command.IsSet("chain-config") {
+		if err := options.ContinueChain(command.String("chain-config")); err != nil {
+			return fmt.Errorf("--chain-config: %w", err)
+		}
+	}
 	if options.ExternalKeys, err = readExternalKeys(ctx, command); err != nil {
 		return err
 	}
@@ -128,7 +132,7 @@ func createDeployment(ctx context.Context, command *cli.Command, options *deploy
 		return err
 	}
 	isAnchored, hasVault := options.Genesis.GenesisRoot != protocol.Hash{}, options.Genesis.Vault != nil
-	if isAnchored && !hasVault && len(created.GetInstances(deployment.Bridge)) > 0 {
+	if isAnchored && !hasVault && options.Chain == nil && len(created.GetInstances(deployment.Bridge)) > 0 {
 		defer fmt.Fprintln(command.Root().ErrWriter,
 			"\nThe bridge releases nothing until `arbiter bridge import` has recorded the withdrawals paid so far.")
 	}
@@ -145,11 +149,6 @@ func readAnchorFlags(command *cli.Command, options *deployment.Options) error {
 	if !command.IsSet("anchor-root") {
 		return errors.New("--chain-config requires --anchor-block and --anchor-root")
 	}
-	existing := rollup.DefaultConfig()
-	if err := config.Decode(command.String("chain-config"), &existing); err != nil {
-		return fmt.Errorf("--chain-config: %w", err)
-	}
-	options.Rollup.Chain = existing.Chain
 	return cliutil.RejectFlags(command, "--chain-config", "accounts", "tx-per-block", "seed")
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/bridge"
 	"arbiter/internal/l1"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/cliutil"
@@ -50,8 +49,8 @@ func newL1DeployCommand() *cli.Command {
 			options.Portal = s.portal
 			options.ReportCall = func(call l1.Call) { s.printProgress("sending %s", call.Description) }
 			err := checkPortalFlags(s, options)
-			if err == nil && s.domain.Vault == nil && !options.IsTrial {
-				err = bridge.CheckNoBridgePays(ctx, s.network.GetBridgeURLs())
+			if err == nil {
+				err = s.client.CheckPortalPays(ctx, s.domain, s.portal)
 			}
 			if err == nil {
 				err = readClusterState(ctx, s, &options)
@@ -124,11 +123,8 @@ func readClusterState(ctx context.Context, s *l1Session, options *l1.DeployOptio
 		return err
 	case len(changes) == 0:
 		return errors.New("the cluster has no signer history yet: upgrade every replica to rule version 2")
-	case s.domain.Vault == nil && options.Portal == (protocol.Address{}) && summary.ReleaseCount > 0:
-		// With a vault, no root resolves before the contracts exist.
-		return fmt.Errorf("a new portal would pay the %d withdrawals again that the bridge has released",
-			summary.ReleaseCount)
 	}
+	options.ContinuesChain = !summary.Bridge.Open
 	options.ReplacesRelay = summary.RuleVersion >= protocol.RuleVersion3
 	options.Signers = changes[len(changes)-1]
 	options.Pausers = slices.Concat(current.Parameters.Monitors, current.Parameters.Guardians)

@@ -31,6 +31,20 @@ func ImportReleases(
 	return submitter{domain: domain, arbiter: arbiter, signer: signer}.importReleases(ctx, source)
 }
 
+// CheckMayOpenList refuses an import that would let the bridges of network pay beside its portal.
+func CheckMayOpenList(ctx context.Context, arbiter *client.Client, network config.Network) error {
+	domain, domainError := arbiter.GetDomain(ctx)
+	summary, summaryError := arbiter.GetSummary(ctx)
+	if err := cmp.Or(domainError, summaryError); err != nil {
+		return err
+	}
+	if !summary.Bridge.Open && (domain.Vault != nil || network.Portal != protocol.Address{}) {
+		return errors.New("a portal pays this chain's withdrawals, and an import would let another payer pay them " +
+			"again: withdraw through the portal, which has its own record and needs no import")
+	}
+	return nil
+}
+
 func (s submitter) importReleases(ctx context.Context, source ReleaseSource) (int, error) {
 	summary, err := s.arbiter.GetSummary(ctx)
 	if err != nil {

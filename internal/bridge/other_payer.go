@@ -102,14 +102,3 @@ func fetchStatus(ctx context.Context, url string) (*Status, error) {
 	status, err := bridge.GetStatus(ctx)
 	return &status, err
 }
-
-// CheckNoBridgePays returns an error if a bridge at one of urls runs, and would pay a withdrawal beside a portal.
-func CheckNoBridgePays(ctx context.Context, urls []string) error {
-	for index, status := range fetchStatuses(ctx, urls) {
-		if status != nil && !status.PaidOnL1 {
-			return fmt.Errorf("the bridge at %s and the portal would both pay each withdrawal: "+
-				"stop every bridge, and set portal in its configuration before it starts again", urls[index])
-		}
-	}
-	return nil
-}

@@ -2,11 +2,9 @@ package bridge
 
 import (
 	"context"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/platform/clocktest"
@@ -51,17 +49,6 @@ func TestBridgeNeverPaysAListedReleaseOfAnotherPayer(t *testing.T) {
 			require.ErrorContains(t, s.saveOtherPayers(Config{SuccessorEpoch: 1}), "up to epoch 2")
 		})
 	}
-}
-
-func TestPortalIsRefusedWhileABridgeWouldPay(t *testing.T) {
-	f := newTestFollower(newArbiter(), openTestStore(t, vfs.NewMem()))
-	handler := rpc.NewServer()
-	require.NoError(t, handler.RegisterName("bridge", &rpcService{follower: f}))
-	server := httptest.NewServer(handler)
-	defer server.Close()
-	require.ErrorContains(t, CheckNoBridgePays(t.Context(), []string{server.URL}), "would both pay")
-	require.NoError(t, f.store.saveOtherPayers(Config{Portal: protocol.Address{1}}))
-	require.NoError(t, CheckNoBridgePays(t.Context(), []string{server.URL}))
 }
 
 func TestBridgeOfPortalDeploymentIsReadyWithoutImport(t *testing.T) {

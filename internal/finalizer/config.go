@@ -1,6 +1,7 @@
 package finalizer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -20,12 +21,12 @@ const maxDataSize = 4096
 
 // Config is the configuration file of `arbiter finalizer`.
 type Config struct {
-	Genesis config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
-	DataDir config.Path `toml:"data_dir" comment:"Directory for the unpaid withdrawals and today's fees. Without it, the finalizer lists all withdrawals again."`
-	L2URLs  []string    `toml:"l2_urls" comment:"Nodes that serve the rollup's eth_getLogs and eth_getProof: rollup nodes, or an OP Stack chain's execution clients."`
-	L2CA    config.Path `toml:"l2_ca" comment:"CA certificate for https in l2_urls, beside the system's roots."`
-	l1.Location
-	FirstL2Block  uint64          `toml:"first_l2_block" comment:"Withdrawals of earlier L2 blocks are left to their users. 0 selects the block after the anchor, and needs a genesis with a vault."`
+	Genesis       config.Path     `toml:"genesis" comment:"Genesis file of the deployment."`
+	DataDir       config.Path     `toml:"data_dir" comment:"Directory for the unpaid withdrawals and today's fees. Without it, the finalizer lists all withdrawals again."`
+	L2URLs        []string        `toml:"l2_urls" comment:"Nodes that serve the rollup's eth_getLogs and eth_getProof: rollup nodes, or an OP Stack chain's execution clients."`
+	L2CA          config.Path     `toml:"l2_ca" comment:"CA certificate for https in l2_urls, beside the system's roots."`
+	L1URL         string          `toml:"l1_url" comment:"JSON-RPC API of an L1 node, over http or https."`
+	FirstL2Block  uint64          `toml:"first_l2_block" comment:"Withdrawals of earlier L2 blocks are left to their users. 0 selects the block after the anchor."`
 	MinValue      config.Amount   `toml:"min_value" comment:"A withdrawal of less ETH is left to its user, unless tokens lists its token."`
 	GasPerBlock   uint64          `toml:"gas_per_block" comment:"Most gas to plan for one L1 block. Half of the block's gas limit also caps it."`
 	MaxFeePerGas  config.Amount   `toml:"max_fee_per_gas" comment:"Highest price of one unit of gas. Above it, the finalizer waits."`
@@ -88,13 +89,10 @@ type selection struct {
 }
 
 func (c *Config) getSelection(domain *protocol.Domain) (selection, error) {
-	first := protocol.Uint64(c.FirstL2Block)
-	if first == 0 && domain.Vault == nil {
-		return selection{}, errors.New("first_l2_block is required in a deployment with a custodian: set it to a " +
-			"block after every withdrawal that a bridge has paid, or the portal would pay those again")
-	} else if first == 0 {
-		first = domain.AnchorBlock + 1
+	if domain.Vault == nil {
+		return selection{}, l1.ErrBridgesPay
 	}
+	first := cmp.Or(protocol.Uint64(c.FirstL2Block), domain.AnchorBlock+1)
 	return selection{FirstBlock: first, MinValue: c.MinValue, Tokens: append([]Token(nil), c.Tokens...)}, nil
 }
 

@@ -50,12 +50,12 @@ func TestSelectionLeavesOutDustAndWhatCannotBeGuarded(t *testing.T) {
 	}
 }
 
-func TestDeploymentWithACustodianNeedsAFirstBlock(t *testing.T) {
+func TestDeploymentWithACustodianHasNoFinalizer(t *testing.T) {
 	c := finalizer.DefaultConfig()
-	_, err := c.GetSelection(new(protocol.Domain))
-	require.ErrorContains(t, err, "first_l2_block is required")
 	c.FirstL2Block = 7
-	selected, err := c.GetSelection(new(protocol.Domain))
+	_, err := c.GetSelection(new(protocol.Domain))
+	require.ErrorIs(t, err, l1.ErrBridgesPay)
+	selected, err := c.GetSelection(&protocol.Domain{Genesis: protocol.Genesis{Vault: new(protocol.Vault)}})
 	require.NoError(t, err)
 	require.EqualValues(t, 7, selected.FirstBlock)
 }

@@ -127,7 +127,7 @@ func newFinalizer(
 	c Config, domain *protocol.Domain, signer protocol.DigestSigner, rollup rollupSource, runtime *service.Runtime,
 ) (*finalizer, error) {
 	selected, selectionError := c.getSelection(domain)
-	locator, locatorError := c.NewLocator(domain)
+	locator, locatorError := l1.Location{L1URL: c.L1URL}.NewLocator(domain)
 	if err := errors.Join(selectionError, locatorError); err != nil {
 		return nil, err
 	}

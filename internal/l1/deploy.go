@@ -23,6 +23,8 @@ type DeployOptions struct {
 	Pausers []protocol.Address
 	// Portal is an existing OptimismPortal2 to attach to. If it is zero, Deploy creates one.
 	Portal protocol.Address
+	// ContinuesChain means that an earlier deployment has settled the chain. An anchor block after 0 implies it.
+	ContinuesChain bool
 	// PortalBalance is all ETH that can be withdrawn from the rollup. It applies to a new portal.
 	PortalBalance protocol.Amount
 	// WithdrawalDelay is the time from a withdrawal's proof to its finalization. It applies to a new portal.

@@ -85,7 +85,7 @@ func (d *deployer) deployPortal(ctx context.Context) (protocol.Address, error) {
 
 func (d *deployer) checkPortalOptions() error {
 	switch {
-	case d.Domain.AnchorBlock != 0:
+	case d.Domain.AnchorBlock != 0, d.ContinuesChain:
 		return errors.New("a deployment with an anchor block must attach to the chain's existing portal, " +
 			"because a new portal would pay every earlier withdrawal again")
 	case d.PortalBalance.IsZero():

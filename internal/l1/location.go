@@ -2,7 +2,6 @@ package l1
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 
 	"arbiter/protocol"
@@ -52,15 +51,6 @@ func (l *Locator) RefreshContracts(ctx context.Context) (*Contracts, error) {
 	}
 	if err != nil {
 		return nil, err
-	}
-	// Without a vault, only a factory names the first relay. So Deploy can have created another after a migration.
-	if l.domain.Vault == nil && contracts.relay.factory != contracts.Factory.Address {
-		switch found, err := l.Client.FindContracts(ctx, l.domain, l.portal); {
-		case err == nil:
-			contracts = found
-		case !errors.Is(err, ErrNotDeployed):
-			return nil, err
-		}
 	}
 	l.contracts.Store(contracts)
 	return contracts, nil

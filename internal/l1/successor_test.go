@@ -183,30 +183,6 @@ func TestRelayOfRelease2FollowsAMigration(t *testing.T) {
 	}
 }
 
-func TestDeploymentWithACustodianFollowsAMigration(t *testing.T) {
-	for name, hasNewSigners := range map[string]bool{"same signers": false, "new signers": true} {
-		t.Run(name, func(t *testing.T) {
-			chain := l1test.StartChain(t)
-			d := chain.NewDeployment(l1test.NewSigners(3)...)
-			d.Options.Domain.Vault = nil
-			f := newMigrationFixture(t, chain, chain.Deploy(d))
-			chain.SendCall(f.NewRelayCall(1, f.NewRoot(1).Root))
-			chain.SendCall(f.NewRelayCall(2, f.NewRoot(2).Root))
-			f.stack.MigratePortal()
-			f.requireProblems(protocol.L1FactoryReplaced)
-			if hasNewSigners { // The first relay's address is then unknown, and a new one starts at the genesis.
-				f.Options.Signers.Version++
-			}
-			f.reattach()
-			if hasNewSigners {
-				chain.SendCall(f.NewRelayCall(1, f.NewRoot(1).Root))
-			}
-			chain.SendCall(f.NewRelayCall(2, f.NewRoot(2).Root))
-			f.payWithdrawal(3)
-		})
-	}
-}
-
 func TestDeploymentIsReattachedAfterAStockGameTypeWasRespected(t *testing.T) {
 	f := startMigrationFixture(t)
 	f.payWithdrawal(1)

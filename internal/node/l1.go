@@ -34,7 +34,7 @@ func (c *Config) addL1Observer(
 	options *api.Options, domain *protocol.Domain, runtime *service.Runtime,
 ) (*l1Observer, error) {
 	member := options.Replica.(*replica.Replica)
-	transitions := member.RegisterTransitions()
+	transitions := member.RegisterTransitions(func() error { return checkPortalPays(domain, options.GetL1Status) })
 	options.Transitions = transitions
 	if domain.Vault == nil && c.Portal == (protocol.Address{}) {
 		return nil, nil
@@ -54,4 +54,14 @@ func (c *Config) addL1Observer(
 	options.GetL1Status = observer.GetStatus
 	options.Dashboard = dashboard.New(c.Dashboard, observer.GetWithdrawalState)
 	return &l1Observer{observer, transitions}, nil
+}
+
+// checkPortalPays is l1.Client.CheckPortalPays for the observer's last result. getStatus is nil without an observer.
+func checkPortalPays(domain *protocol.Domain, getStatus func() *protocol.L1Status) error {
+	if domain.Vault != nil || (getStatus != nil && getStatus().RelayedEpoch > 0) {
+		return nil
+	}
+	return protocol.Errorf(protocol.ReasonUnauthorized,
+		"%v. If an earlier release has relayed its roots, set portal and a working l1_url in each replica",
+		l1.ErrBridgesPay)
 }

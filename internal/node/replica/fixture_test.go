@@ -178,7 +178,7 @@ func (n *testNode) start() {
 	n.Replica, err = New(n.settings)
 	require.NoError(c, err)
 	n.RegisterStatement("test", n.checkStatement)
-	n.transitions = n.RegisterTransitions()
+	n.transitions = n.RegisterTransitions(func() error { return nil })
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- n.Run(ctx, n.socket.Listen()) }()

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"slices"
 
 	"arbiter/internal/agent/monitor"
@@ -19,6 +20,9 @@ func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *brid
 		func(url string) bool { return url == instance.GetRPCURL() })
 	if len(d.GetInstances(Rollup)) > 0 {
 		c.RollupURLs = d.getRollupURLs(instance)
+	}
+	if d.Chain != nil { // Its portal pays also against the stock games.
+		c.Portal = cmp.Or(d.Chain.Portal, c.Portal)
 	}
 	return c
 }

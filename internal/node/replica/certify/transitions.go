@@ -1,6 +1,7 @@
 package certify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -33,7 +34,9 @@ type Transitions struct {
 	statements         *Statements
 	signer             *meteredSigner
 	getStateGeneration func() uint64
-	cache              *lru.Cache[protocol.Uint64, cachedTransition]
+	// checkPortalPays fails if the deployment's bridges pay. Anyone could relay a transition to a portal.
+	checkPortalPays func() error
+	cache           *lru.Cache[protocol.Uint64, cachedTransition]
 }
 
 // cachedTransition is valid until the state is discarded or the signers change.
@@ -44,11 +47,14 @@ type cachedTransition struct {
 }
 
 // NewTransitions returns a collector with an empty cache. The caller registers Check with statements.
-func NewTransitions(roots *Roots, statements *Statements, getStateGeneration func() uint64) *Transitions {
+func NewTransitions(
+	roots *Roots, statements *Statements, getStateGeneration func() uint64, checkPortalPays func() error,
+) *Transitions {
 	t := &Transitions{
 		options: roots.options, checker: roots.checker, statements: statements, getStateGeneration: getStateGeneration,
-		cache:  lru.NewCache[protocol.Uint64, cachedTransition](transitionCacheSize),
-		signer: newMeteredSigner(roots.options, "transition-signatures"),
+		checkPortalPays: checkPortalPays,
+		cache:           lru.NewCache[protocol.Uint64, cachedTransition](transitionCacheSize),
+		signer:          newMeteredSigner(roots.options, "transition-signatures"),
 	}
 	statements.signFuncs[TransitionTopic] = t.signTransition
 	return t
@@ -83,6 +89,9 @@ func (t *Transitions) ListCached(firstEpoch protocol.Uint64, count int) []*proto
 func (t *Transitions) Certify(
 	ctx context.Context, firstEpoch protocol.Uint64, count int,
 ) ([]*protocol.Transition, error) {
+	if err := t.checkPortalPays(); err != nil {
+		return nil, err
+	}
 	transitions := make([]*protocol.Transition, count)
 	failures := make([]error, count)
 	var group sync.WaitGroup
@@ -148,7 +157,7 @@ func (t *Transitions) Prefetch(ctx context.Context) {
 // Check returns the digest of an epoch's transition, once this voter knows that an honest host has executed it.
 func (t *Transitions) Check(ctx context.Context, payload []byte) (protocol.Hash, error) {
 	var epoch protocol.Uint64
-	if err := json.Unmarshal(payload, &epoch); err != nil {
+	if err := cmp.Or(t.checkPortalPays(), json.Unmarshal(payload, &epoch)); err != nil {
 		return protocol.Hash{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
