@@ -73,6 +73,9 @@ func (d *Deployment) AddInstance(service Service, host string) (*Change, error) 
 	}
 	previous := d.clone()
 	instance := d.appendInstance(service, host)
+	if err := d.checkRoleSize(instance); err != nil {
+		return nil, err
+	}
 	instance.IsUnpinned = service == Node
 	return d.applyChange(previous, &Change{Added: []*Instance{instance}})
 }

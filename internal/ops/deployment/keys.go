@@ -62,10 +62,14 @@ func (i *Instance) FindRole(parameters *protocol.Parameters) *[]protocol.Address
 	if !i.HasKey() {
 		return nil
 	}
+	return i.Service.findRole(parameters)
+}
+
+func (s Service) findRole(parameters *protocol.Parameters) *[]protocol.Address {
 	return map[Service]*[]protocol.Address{
 		Executor: &parameters.Executors, Proposer: &parameters.Vanguards, Prover: &parameters.Vanguards,
 		Monitor: &parameters.Monitors, Bridge: &parameters.Bridges,
-	}[i.Service]
+	}[s]
 }
 
 // listKeys returns Signer, and the address of each further keystore that a rotation has added to the directory.

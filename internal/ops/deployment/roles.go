@@ -65,6 +65,33 @@ func (d *Deployment) HasOutsideVanguards() bool {
 	return len(initial.Vanguards) > 0
 }
 
+// checkRoleSize returns an error if the governors could not appoint added, an element of Instances, because the
+// deployment's own instances would exceed the size of its role.
+func (d *Deployment) checkRoleSize(added *Instance) error {
+	var parameters protocol.Parameters
+	role := added.Service.findRole(&parameters)
+	if role == nil {
+		return nil
+	}
+	for _, instance := range d.Instances {
+		if instance.Service.findRole(&parameters) == role {
+			*role = append(*role, instance.Signer)
+		}
+	}
+	if len(*role) <= protocol.MaxRoleSize {
+		return nil
+	}
+	name := string(added.Service) + "s"
+	if role == &parameters.Vanguards {
+		name = "vanguards"
+	}
+	err := fmt.Errorf("the deployment would have %d %s, limit %d", len(*role), name, protocol.MaxRoleSize)
+	if added.Service == Executor {
+		return fmt.Errorf("%w: add workers for more proving capacity", err)
+	}
+	return err
+}
+
 // writeGenesis completes the genesis with the instances' keys.
 func (d *Deployment) writeGenesis(options Options) (err error) {
 	genesis := options.Genesis
