@@ -54,14 +54,14 @@ func TestAddressShowsPaidAndUnpaidWithdrawalsWithTheirTimes(t *testing.T) {
 
 	p.submitSearch(user.Hex(), `^Address \S+ 3 withdrawals .* Claimable in about 2h 10m\.$`)
 	p.openRoute("address/"+user.Hex(), `Claimable in about 2h 10m .* Claimable in about 2h .* 1 wei \S+ Paid Bond`)
-	p.saveScreenshot("withdrawals")
+	p.SaveScreenshot("withdrawals")
 	services.overrideResult("bridge_getStatus", map[string]any{"holdMs": "0x0", "paysAutomatically": true})
-	p.waitForText("#details-body", `Paid in about 1h 10m .* Paid in about 1h `)
+	p.WaitForText("#details-body", `Paid in about 1h 10m .* Paid in about 1h `)
 
 	services.overrideResult("bridge_getPayments", protocol.Errorf(protocol.ReasonRecovering, "catching up"))
-	p.waitForText("#details-body", ` 1 wei \S+ Final and being paid Bond`)
+	p.WaitForText("#details-body", ` 1 wei \S+ Final and being paid Bond`)
 	services.overrideResult("rollup_getWithdrawals", protocol.Errorf(protocol.ReasonRecovering, "starting"))
-	p.waitForText("#details-body", `^Address \S+ No answer yet .* no answer from a rollup node`)
+	p.WaitForText("#details-body", `^Address \S+ No answer yet .* no answer from a rollup node`)
 }
 
 func TestAddressShowsThePortalsPayments(t *testing.T) {
@@ -108,7 +108,7 @@ func TestWithdrawalsOfAnAddressArePaged(t *testing.T) {
 
 	p.clickElement(`#details-body a[href^="#withdrawals/"]`)
 
-	p.waitForText("#details-body", `^Transaction Amount`)
+	p.WaitForText("#details-body", `^Transaction Amount`)
 	require.Equal(t, counts[sender]-10, p.countElements("#details-body tbody tr"))
 }
 

@@ -14,6 +14,7 @@ import (
 	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/nodetest"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/browsertest"
 	"arbiter/protocol"
 )
 
@@ -30,7 +31,7 @@ func openPortalPage(t *testing.T) (*page, *portalDeployment) {
 	require.Eventually(t, func() bool {
 		root, err := d.chain.Client.GetRoot(t.Context(), 1)
 		return err == nil && root != nil
-	}, waitTimeout, 25*time.Millisecond, "epoch 1 has no certificate")
+	}, browsertest.WaitTimeout, 25*time.Millisecond, "epoch 1 has no certificate")
 	getL1Status := func() *protocol.L1Status {
 		return &protocol.L1Status{
 			RelayedEpoch: 1, PortalBalance: protocol.NewAmount(1e18), Problems: []protocol.L1Problem{},
@@ -40,7 +41,7 @@ func openPortalPage(t *testing.T) (*page, *portalDeployment) {
 	handler := dashboard.New(dashboard.Config{RollupURLs: []string{d.rollup.URL}}, readPortal)
 	p := openPageOf(t, api.Options{Replica: d.chain.Replica, GetL1Status: getL1Status, Dashboard: handler})
 	evaluateScript[bool](p, `import("./assets/state.js").then(({ state }) => (window.pageState = state, true))`)
-	p.waitForScript("pageState.l1?.relayedEpoch", `^0x1$`)
+	p.WaitForScript("pageState.l1?.relayedEpoch", `^0x1$`)
 	return p, d
 }
 
@@ -54,15 +55,15 @@ func TestCachedPortalStateIsMarkedAsNotCurrent(t *testing.T) {
 	p, _ := openPortalPage(t)
 	p.openRoute("block/7", `^Block 7 in epoch 1 Final and on L1`)
 	p.proxy.Close()
-	p.waitForText("#connection", `Unreachable`)
+	p.WaitForText("#connection", `Unreachable`)
 	p.requireSteadyText("#details-body", `^Not current`)
 }
 
 // requireSteadyText waits for a text, and requires it again after the region's next two loads.
 func (p *page) requireSteadyText(selector, pattern string) {
-	p.t.Helper()
-	p.waitForText(selector, pattern)
-	require.Regexp(p.t, pattern, evaluateScript[string](p, `(async () => {
+	p.T.Helper()
+	p.WaitForText(selector, pattern)
+	require.Regexp(p.T, pattern, evaluateScript[string](p, `(async () => {
 		const { details } = await import("./assets/details.js");
 		const { searchResults } = await import("./assets/search.js");
 		for (const region of [details, searchResults, details, searchResults]) await region.reloadContent();
@@ -76,9 +77,9 @@ func TestResolvedBlockIsNotCurrentWithoutQuorum(t *testing.T) {
 	p.proxy.overrideResult("arbiter_getSummary", protocol.Errorf(protocol.ReasonNoQuorum, "partitioned"))
 	p.requireSteadyText("#details-body", `^Not current.* Final and on L1`)
 	p.proxy.results.Clear()
-	p.waitForText("#details-body", `^Block 7`)
+	p.WaitForText("#details-body", `^Block 7`)
 	p.proxy.isSilent.Store(true)
-	p.waitForText("#details-body", `^Not current`)
+	p.WaitForText("#details-body", `^Not current`)
 }
 
 func TestRevertedTransactionIsShownAsFailed(t *testing.T) {
@@ -86,7 +87,7 @@ func TestRevertedTransactionIsShownAsFailed(t *testing.T) {
 	deployment.setReceipt("0x0")
 	p.submitSearch(nodetest.GenerateHash().Hex(), `^Transaction \S+ in block 7 of epoch 1`)
 
-	p.waitForText("#results", `epoch 1 Failed It reverted`)
+	p.WaitForText("#results", `epoch 1 Failed It reverted`)
 }
 
 func TestBridgePauseDoesNotHideThatThePortalPays(t *testing.T) {
@@ -95,11 +96,11 @@ func TestBridgePauseDoesNotHideThatThePortalPays(t *testing.T) {
 	chain, pause := deployment.chain, protocol.BridgeControl{Action: protocol.BridgePause}
 	require.NoError(t, chain.Client.ControlBridge(t.Context(), chain.Guardian, pause))
 
-	p.waitForText("#notices", `^Bridge paused .* portal`)
+	p.WaitForText("#notices", `^Bridge paused .* portal`)
 	p.submitSearch("block 8", `^Block 8 in epoch 1 Final and on L1`)
 	denial := protocol.BridgeControl{Action: protocol.BridgeDeny, Epoch: 1}
 	require.NoError(t, chain.Client.ControlBridge(t.Context(), chain.Guardian, denial))
-	p.waitForText("#notices", `^Roots denied .* portal.* Bridge paused`)
+	p.WaitForText("#notices", `^Roots denied .* portal.* Bridge paused`)
 	p.submitSearch("block 9", `^Block 9 in epoch 1 Final and on L1`)
 }
 
@@ -126,7 +127,7 @@ func TestMessengerTransferShowsItsRecipient(t *testing.T) {
 	deployment.setReceipt("0x1", withdrawal.NewLog())
 	p.submitSearch(nodetest.GenerateHash().Hex(), `^Withdrawal `+withdrawal.Hash().Hex()[:8])
 
-	p.waitForText("#results", ` of 1 ETH to 0x000000…`+recipient)
+	p.WaitForText("#results", ` of 1 ETH to 0x000000…`+recipient)
 }
 
 func TestCountdownStaysCurrentWhileTheBridgeIsFrozen(t *testing.T) {
@@ -138,10 +139,10 @@ func TestCountdownStaysCurrentWhileTheBridgeIsFrozen(t *testing.T) {
 	p.submitSearch("block 7", `^Block 7 in epoch 1 Claimable in`)
 	services.isSilent.Store(true)
 
-	p.waitForText("#notices", `^Bridge unreachable`)
+	p.WaitForText("#notices", `^Bridge unreachable`)
 
 	// Both countdowns end when epoch 1 resolves. A marked result starts with "Not current", and does not match.
-	p.waitForScript(`(() => {
+	p.WaitForScript(`(() => {
 		const readSeconds = (id, pattern) => {
 			const text = document.getElementById(id).innerText.replace(/\s+/g, " ");
 			const [, minutes, seconds] = pattern.exec(text) ?? [];
@@ -196,7 +197,7 @@ func TestReplicaOutageIsNotAttributedToTheRollupNode(t *testing.T) {
 	deployment.setReceipt("0x1", opstack.Withdrawal{Value: protocol.NewAmount(5e17)}.NewLog())
 	p.openRoute("withdrawal/"+nodetest.GenerateHash().Hex(), `^Withdrawal .* Final and on L1`)
 	p.proxy.Close()
-	p.waitForText("#connection", `Unreachable`)
+	p.WaitForText("#connection", `Unreachable`)
 
 	p.requireSteadyText("#details-body", `^Not current.* Withdrawal`)
 	p.submitSearch("block 7", `^No answer yet This replica does not answer`)
@@ -207,5 +208,5 @@ func TestRestartedReplicaDoesNotReportAMajorityAsFailed(t *testing.T) {
 	p.proxy.overrideResult("arbiter_getStatus", protocol.Status{Name: "a", Leader: "b", Members: []protocol.Member{
 		{Name: "a", Voter: true, Reachable: true, Ready: true}, {Name: "b", Voter: true}, {Name: "c", Voter: true},
 	}})
-	p.waitForText("#alert", `^Replica states unknown .* b, c`)
+	p.WaitForText("#alert", `^Replica states unknown .* b, c`)
 }

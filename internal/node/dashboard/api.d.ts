@@ -26,7 +26,10 @@ declare namespace Api {
     rootCheck?: { problem?: string };
   };
   type Event = Record<"number" | "kind", string> &
-    Partial<Record<"epoch" | "claimId" | "root" | "status", string>> & { claimIds?: Hex[]; endorsed?: boolean };
+    Partial<Record<"epoch" | "claimId" | "root" | "status" | "account", string>> & {
+      claimIds?: Hex[];
+      endorsed?: boolean;
+    };
   type Ledger = Record<"deposited" | "held" | "paid" | "eliminatedCount", Hex>;
   type BridgeState = { open: boolean; paused: boolean; note?: string; deniedEpoch: Hex };
   type Summary = Record<"nowMs" | "sealedEpoch" | "resolvedEpoch" | "pendingClaimCount" | "eventCount", Hex> &
@@ -96,6 +99,14 @@ declare namespace Api {
       paid: boolean | null;
     };
   type Hold = { holdLeftMs: Hex };
+
+  type Interval = { startUnixMs: number; endUnixMs: number; open?: boolean };
+  type Outage = Interval & { service: string; machine?: string; description: string };
+
+  /** The result of each route below /v1/ (internal/timeline/types.go). */
+  interface Records {
+    outages: Outage[];
+  }
 
   /** The result of each route below /lookup/ (handler.go). */
   interface Lookups {

@@ -53,10 +53,10 @@ func TestDisputeFromProposalToResolution(t *testing.T) {
 	proposeFaultyClaims(t, chain, faulty, 1)
 
 	p := openPage(t, chain.Replica, dashboard.Config{})
-	p.waitForText("#tree", `Epoch 30 resolved Epoch 31 pending Epoch 32 disputed Epoch 33 disputed Epoch 34 sealed`)
+	p.WaitForText("#tree", `Epoch 30 resolved Epoch 31 pending Epoch 32 disputed Epoch 33 disputed Epoch 34 sealed`)
 	require.Equal(t, 6, p.countElements(".node.claim"))
 	require.Equal(t, 6, p.countElements("path.claim"))
-	p.waitForText("#roots", `30 30,000 `+chain.Head.GetRoot().Hex()[:8])
+	p.WaitForText("#roots", `30 30,000 `+chain.Head.GetRoot().Hex()[:8])
 	p.submitSearch("30,000", `^Block 30,000 in epoch 30 Final`)
 	p.submitSearch("12 345", `^Block 12,345 in epoch 13 Final`)
 	p.submitSearch("1,5", `"1,5" is not a block`)
@@ -66,36 +66,36 @@ func TestDisputeFromProposalToResolution(t *testing.T) {
 	p.submitSearch("18446744073709551615", `Not sealed yet`)
 	p.submitSearch("18446744073709551616", `not a block`)
 	p.submitSearch("32", `^Block 32 in epoch 1 Final .* Epoch 32 Disputed`)
-	p.saveScreenshot("dispute")
+	p.SaveScreenshot("dispute")
 	p.submitSearch(faulty.ID.Hex(), `^Claim .* in epoch 32 Pending`)
 	p.clickElement("#results a")
-	p.waitForText("#details-body", `Pending .* Backers`)
+	p.WaitForText("#details-body", `Pending .* Backers`)
 
 	chain.Submit(t, chain.SignFaultProof(chain.Prover, correct[1], faulty.ID))
-	p.waitForText("#details-body", `Faulty .* Eliminated for this claim .* No. 1$`)
+	p.WaitForText("#details-body", `Faulty .* Eliminated for this claim .* No. 1$`)
 	p.closeDialog()
 	p.submitSearch("30001", `epoch 31 Final in 59m`)
-	p.waitForText("#tree", `Epoch 32 pending Epoch 33 pending`)
-	p.waitForText("#ledger", `2 payouts`)
-	p.waitForText("#ledger-state", `Balanced`)
+	p.WaitForText("#tree", `Epoch 32 pending Epoch 33 pending`)
+	p.WaitForText("#ledger", `2 payouts`)
+	p.WaitForText("#ledger-state", `Balanced`)
 	p.clickElement(`#eliminations a[href^="#evidence"]`)
-	p.waitForText("#details-body",
+	p.WaitForText("#details-body",
 		"Claimed root after "+faulty.GetRoot().Hex()+" Executed root after "+correct[1].GetRoot().Hex())
-	p.saveScreenshot("evidence")
+	p.SaveScreenshot("evidence")
 	p.openRoute("address/"+chain.Prover.Address().Hex(),
 		`1,000 wei bonded It has 3 pending proposals.* Pending proposals .* 31 .* 32 .* 33 .* reward .* 500 wei$`)
-	p.saveScreenshot("address")
+	p.SaveScreenshot("address")
 	p.closeDialog()
 
 	chain.Submit(t, chain.SignValidityProof(chain.Prover, correct[0]))
-	p.waitForText("#results", `epoch 31 Final Withdrawals`)
+	p.WaitForText("#results", `epoch 31 Final Withdrawals`)
 	p.clickElement(`#results a[href="#epoch/31"]`)
 	p.clickElement(`#details a[href="#root/31"]`)
-	p.waitForText("#details-body", correct[0].GetRoot().Hex()+`.* Signature 1 0x`)
+	p.WaitForText("#details-body", correct[0].GetRoot().Hex()+`.* Signature 1 0x`)
 	p.clickElement(`a[href="#roots"]`)
-	p.waitForText("#details-body", `Certificate 31 .* Older`)
+	p.WaitForText("#details-body", `Certificate 31 .* Older`)
 	p.clickElement("#details-body .note a")
-	p.waitForText("#details-body", `Certificate 6 6,000 .* View$`)
+	p.WaitForText("#details-body", `Certificate 6 6,000 .* View Newer$`)
 }
 
 func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {
@@ -109,7 +109,7 @@ func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {
 	chain.Submit(t, chain.SignFaultProof(chain.Prover, correct[149], convicted.ID))
 
 	p := openPage(t, chain.Replica, dashboard.Config{})
-	p.waitForText("#tree", `\+19,997 more of 20,001 claims`)
+	p.WaitForText("#tree", `\+19,997 more of 20,001 claims`)
 	require.Equal(t, 200, p.countElements("#backlog button"))
 	require.Less(t, p.countElements("*"), 500)
 	const largestResponse = `Math.max(...performance.getEntriesByType("resource")
@@ -117,29 +117,29 @@ func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {
 	require.Less(t, evaluateScript[int](p, largestResponse), 100<<10)
 	p.submitSearch("epoch 2", `After an earlier dispute`)
 	p.setColorScheme("dark")
-	p.saveScreenshot("flood")
+	p.SaveScreenshot("flood")
 
 	p.clickElement(".node.omitted")
-	p.waitForText("#details-body", `Next page`)
+	p.WaitForText("#details-body", `Next page`)
 	require.Equal(t, 25, p.countElements("#details-body tbody tr"))
 	p.clickElement("#details-body tbody a")
-	p.waitForText("#details-body", "epoch 1 Pending .* ID "+correct[0].ID.Hex())
+	p.WaitForText("#details-body", "epoch 1 Pending .* ID "+correct[0].ID.Hex())
 	p.closeDialog()
 
 	p.clickElement("#backlog button:nth-child(150)")
-	p.waitForText("#tree", `^Epoch 149 blocked Epoch 150 disputed`)
+	p.WaitForText("#tree", `^Epoch 149 blocked Epoch 150 disputed`)
 	p.clickElement("#later")
-	p.waitForText("#tree", `^Epoch 154 `)
+	p.WaitForText("#tree", `^Epoch 154 `)
 	p.clickElement("#follow")
 	for _, width := range []int64{320, 390} {
-		p.runActions(chromedp.EmulateViewport(width, 740))
-		p.waitForText("#tree-caption", `Epochs 0 to 1 of 200`)
-		p.waitForText("#backlog", `Disputed: Epoch 1 Epoch 150$`)
-		p.saveScreenshot(fmt.Sprint("narrow-", width))
+		p.RunActions(chromedp.EmulateViewport(width, 740))
+		p.WaitForText("#tree-caption", `Epochs 0 to 1 of 200`)
+		p.WaitForText("#backlog", `Disputed: Epoch 1 Epoch 150$`)
+		p.SaveScreenshot(fmt.Sprint("narrow-", width))
 		p.clickElement(`#backlog a[href="#epoch/150"]`)
-		p.waitForText("#details-body", `Disputed .* 2 pending claims .* Evidence .* No. 1$`)
+		p.WaitForText("#details-body", `Disputed .* 2 pending claims .* Evidence .* No. 1$`)
 		p.requireNoOverflow()
-		p.saveScreenshot(fmt.Sprint("narrow-epoch-", width))
+		p.SaveScreenshot(fmt.Sprint("narrow-epoch-", width))
 		p.closeDialog()
 	}
 }
@@ -148,21 +148,13 @@ func TestLinksHistoryAndFocus(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	chain.ResolveEpochs(t, 2)
 	correct := proposeEpochs(t, chain, 1)[0]
-	eliminateProposers := func(count int) {
-		for range count {
-			chain.Submit(
-				t,
-				chain.SignFaultProof(chain.Prover, correct, proposeFaultyClaims(t, chain, chain.Head, 1).ID),
-			)
-		}
-	}
-	eliminateProposers(1)
+	eliminateProposers(t, chain, correct, 1)
 	p := openPage(t, chain.Replica, dashboard.Config{})
 	evaluateScript[bool](p, `document.querySelector('a[href="#evidence/1"]').focus(), true`)
-	eliminateProposers(1)
-	p.waitForText("#eliminations", `No. 2 .* No. 1$`)
-	eliminateProposers(7)
-	p.waitForText("#eliminations", `No. 9 `)
+	eliminateProposers(t, chain, correct, 1)
+	p.WaitForText("#eliminations", `No. 2 .* No. 1$`)
+	eliminateProposers(t, chain, correct, 7)
+	p.WaitForText("#eliminations", `No. 9 `)
 	require.Equal(t, "#evidence/1", evaluateScript[string](p, `document.activeElement.hash ?? ""`))
 
 	p.openRoute("roots/9999", `^There is no resolved epoch 9,999 yet. Epoch .* 2 80 `)
@@ -172,21 +164,21 @@ func TestLinksHistoryAndFocus(t *testing.T) {
 	p.closeDialog()
 	p.openRoute("unknown", `"unknown" is not a page`)
 	p.closeDialog()
-	_, _ = chromedp.Run(p.ctx, chromedp.Evaluate[bool](`history.back(), true`)) // Leaving the page can abort the call.
-	p.waitForScript("location.href", `^about:blank$`)
+	_, _ = chromedp.Run(p.Context, chromedp.Evaluate[bool](`history.back(), true`)) // Leaving the page can abort the call.
+	p.WaitForScript("location.href", `^about:blank$`)
 
-	p.runActions(chromedp.Navigate(p.proxy.URL + "/#evidence/1"))
+	p.RunActions(chromedp.Navigate(p.proxy.URL + "/#evidence/1"))
 	p.clickElement(`#details a[href^="#address"]`)
-	p.waitForText("#details-body", `Eliminated .* Elimination .* No. 1 `)
+	p.WaitForText("#details-body", `Eliminated .* Elimination .* No. 1 `)
 	p.closeDialog()
-	p.waitForText("#connection", `Live`)
+	p.WaitForText("#connection", `Live`)
 }
 
 func TestMarkupIsDisplayedAsText(t *testing.T) {
 	const markup = `<img src="assets/icon.svg"><b>name</b>`
 	p := openPage(t, nodetest.StartChain(t).Replica, dashboard.Config{})
 	p.proxy.overrideResult("arbiter_getStatus", protocol.Status{Members: []protocol.Member{{Name: markup}}})
-	p.waitForText("#replicas", regexp.QuoteMeta(markup))
+	p.WaitForText("#replicas", regexp.QuoteMeta(markup))
 	p.submitSearch("<b>1</b>", `"<b>1</b>" is not a block`)
 	p.openRoute("root/<b>", `not an epoch number`)
 	require.Zero(t, p.countElements("b, main img"))

@@ -32,10 +32,10 @@ func TestRootsAndDeletedClaimsAreFound(t *testing.T) {
 	chain.Submit(t, chain.SignFaultProof(chain.Prover, correct[1], faulty.ID))
 	chain.Submit(t, chain.SignValidityProof(chain.Prover, correct[0]))
 	chain.Submit(t, chain.SignValidityProof(chain.Prover, correct[2]))
-	p.waitForText("#details-body", `^Claim .* in epoch 1 Cancelled All its backers .* claims.$`)
+	p.WaitForText("#details-body", `^Claim .* in epoch 1 Cancelled All its backers .* claims. Backers .* No. 1$`)
 	evaluateScript[bool](p, `document.querySelector('#details-body a[href="#epoch/1"]').focus(), true`)
 	p.clickElement(`#details-body a[href="#epoch/1"]`)
-	p.waitForScript("document.activeElement.id", `^details-title$`)
+	p.WaitForScript("document.activeElement.id", `^details-title$`)
 	p.closeDialog()
 	p.submitSearch(cancelled.ID.Hex(), `in epoch 1 Cancelled`)
 	p.submitSearch(correct[0].GetRoot().Hex(), `^Root .* of epoch 1 Final`)
@@ -45,14 +45,12 @@ func TestRootsAndDeletedClaimsAreFound(t *testing.T) {
 func TestPayoutsOfAnAddressArePaged(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	correct := proposeEpochs(t, chain, 1)[0]
-	for range 30 {
-		chain.Submit(t, chain.SignFaultProof(chain.Prover, correct, proposeFaultyClaims(t, chain, chain.Head, 1).ID))
-	}
+	eliminateProposers(t, chain, correct, 30)
 	p := openPage(t, chain.Replica, dashboard.Config{})
 	p.openRoute("address/"+chain.Prover.Address().Hex(), `Bond payouts.* Older$`)
 	require.Equal(t, 25, p.countElements("#details-body section:last-child tbody tr"))
 	p.clickElement("#details-body section:last-child .note a")
-	p.waitForText("#details-body", `500 wei$`)
+	p.WaitForText("#details-body", `500 wei$`)
 	require.Equal(t, 5, p.countElements("#details-body section:last-child tbody tr"))
 }
 
@@ -62,29 +60,29 @@ func TestEveryStopOfWithdrawalsHasANotice(t *testing.T) {
 	proposeEpochs(t, chain, 1)
 	services := startFaultProxy(t, "")
 	p := openPage(t, chain.Replica, dashboard.Config{BridgeURLs: []string{services.URL}})
-	p.waitForText("#notices", `^Bridge unreachable`)
-	p.waitForText("#connection", `^Degraded$`)
+	p.WaitForText("#notices", `^Bridge unreachable`)
+	p.WaitForText("#connection", `^Degraded$`)
 	services.overrideResult("bridge_getStatus", map[string]string{"haltCause": "a root was reversed"})
-	p.waitForText("#notices", `^Bridge halted .* a root was reversed$`)
+	p.WaitForText("#notices", `^Bridge halted .* a root was reversed$`)
 	var status bridge.Status
 	status.Control.Paused = true
 	services.overrideResult("bridge_getStatus", status)
 	p.submitSearch("epoch 2", `Bridge paused .* Final in`)
 	services.overrideResult("bridge_getStatus", bridge.Status{})
-	p.waitForText("#connection", `^Live$`)
+	p.WaitForText("#connection", `^Live$`)
 
 	p.proxy.overrideResult("arbiter_getRoot", protocol.Errorf(protocol.ReasonNoQuorum, "no certificate"))
-	p.waitForText("#notices", `^Root not certified`)
+	p.WaitForText("#notices", `^Root not certified`)
 	p.submitSearch("epoch 1", `Waiting for a certificate`)
 
 	summary, err := chain.Client.GetSummary(t.Context())
 	require.NoError(t, err)
 	summary.FrozenUntilMs = summary.NowMs + 3_600_000
 	p.proxy.overrideResult("arbiter_getSummary", summary)
-	p.waitForText("#notices", `Resolution suspended`)
+	p.WaitForText("#notices", `Resolution suspended`)
 
 	p.proxy.overrideResult("arbiter_getStatus", protocol.Status{Name: "a", Leader: "a", Members: []protocol.Member{
 		{Name: "a", Voter: true, Reachable: true, Ready: true}, {Name: "b", Voter: true}, {Name: "c", Voter: true},
 	}})
-	p.waitForText(".stale #alert", `^No quorum`)
+	p.WaitForText(".stale #alert", `^No quorum`)
 }

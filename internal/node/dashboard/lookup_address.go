@@ -11,7 +11,7 @@ import (
 
 const (
 	addressPageSize = 10
-	// paymentTimeout keeps the list of an address current while the bridges are silent. See maxAgeMs in live.js.
+	// paymentTimeout keeps the list of an address current while the bridges are silent. See freshness.js.
 	paymentTimeout = 2 * time.Second
 )
 

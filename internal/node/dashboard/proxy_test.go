@@ -20,12 +20,14 @@ import (
 	"arbiter/internal/wire/jsonrpc"
 )
 
-// faultProxy answers the overridden JSON-RPC methods itself, and forwards all other requests.
+// faultProxy answers the overridden JSON-RPC methods and paths itself, and forwards all other requests.
 type faultProxy struct {
 	*httptest.Server
 	// isSilent delays every request until it is cleared, as a paused process does.
 	isSilent atomic.Bool
-	// results maps a method to its result or error.
+	// latencyMs delays every request.
+	latencyMs atomic.Int64
+	// results maps a method to its result or error, and a path to its JSON value.
 	results sync.Map
 }
 
@@ -41,6 +43,13 @@ func startFaultProxy(t *testing.T, targetURL string) *faultProxy {
 		request.Body = io.NopCloser(bytes.NewReader(body))
 		for p.isSilent.Load() && t.Context().Err() == nil {
 			service.Sleep(t.Context(), 10*time.Millisecond)
+		}
+		service.Sleep(t.Context(), time.Duration(p.latencyMs.Load())*time.Millisecond)
+		for _, key := range []string{request.URL.RequestURI(), request.URL.Path} {
+			if value, isOverridden := p.results.Load(key); isOverridden {
+				_ = json.NewEncoder(writer).Encode(value)
+				return
+			}
 		}
 		var call struct {
 			ID     json.RawMessage
@@ -64,4 +73,6 @@ func startFaultProxy(t *testing.T, targetURL string) *faultProxy {
 	return p
 }
 
-func (p *faultProxy) overrideResult(method string, result any) { p.results.Store(method, result) }
+func (p *faultProxy) overrideResult(methodOrPath string, result any) {
+	p.results.Store(methodOrPath, result)
+}

@@ -17,35 +17,36 @@ func TestNothingStaleLooksLive(t *testing.T) {
 	chain.ResolveEpochs(t, 2)
 	endpoint := chain.AddEndpoint(t)
 	p := openPage(t, endpoint, dashboard.Config{ReplicaURLs: []string{chain.URL}})
-	p.waitForText("#connection", `Live`)
+	p.WaitForText("#connection", `Live`)
 	p.openRoute("claim/"+chain.Head.ID.Hex(), `^Claim .* Resolved`)
 
 	endpoint.IsPartitioned.Store(true)
-	p.waitForText("#alert", `^No quorum`)
-	p.waitForText("#details-body", `^Not current`)
+	p.WaitForText("#alert", `^No quorum`)
+	p.WaitForText("#details-body", `^Not current`)
 	chain.ResolveEpochs(t, 1)
-	p.waitForText(".stale #totals", `Resolved epoch 2 `)
+	p.WaitForText(".stale #totals", `Resolved epoch 2 `)
 	p.submitSearch("block 41", `epoch 2 Final`)
 	p.submitSearch("1000000", `^No answer yet`)
 	p.openRoute("claim/"+chain.Head.ID.Hex(), `^No answer yet`)
 
 	endpoint.IsPartitioned.Store(false)
-	p.waitForText("#details-body", `^Claim .* epoch 3 Resolved`)
-	p.waitForText("body:not(.stale) #totals", `Resolved epoch 3 `)
+	p.WaitForText("#details-body", `^Claim .* epoch 3 Resolved`)
+	p.WaitForText("body:not(.stale) #totals", `Resolved epoch 3 `)
 	p.closeDialog()
 
 	p.submitSearch("block 100", `Final`)
 	p.proxy.isSilent.Store(true)
 	p.submitSearch("block 9000", `^Loading`)
-	p.waitForText(".stale #alert", `^Unreachable .* Try another replica: 127.0.0.1`)
-	require.Equal(t, chain.URL+"/", evaluateScript[string](p, `document.querySelector("#alert a").href`))
-	p.saveScreenshot("unreachable")
+	p.WaitForText(".stale #alert", `^Unreachable .* Try another replica: 127.0.0.1`)
+	require.Equal(t, chain.URL+"/?q=block+9000",
+		evaluateScript[string](p, `document.querySelector("#alert a").href`))
+	p.SaveScreenshot("unreachable")
 	p.proxy.isSilent.Store(false)
-	p.waitForText("#results", `Not sealed yet`)
+	p.WaitForText("#results", `Not sealed yet`)
 
 	p.proxy.Close()
-	p.waitForText("#results", `^Not current`)
-	p.waitForText("#connection", `Unreachable`)
+	p.WaitForText("#results", `^Not current`)
+	p.WaitForText("#connection", `Unreachable`)
 	require.NotRegexp(t, `Error|fetch`, evaluateScript[string](p, `document.body.innerText`))
 }
 
@@ -53,9 +54,9 @@ func TestRecoveringOverloadedImbalancedAndDegradedStates(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	p := openPage(t, chain.Replica, dashboard.Config{})
 	p.proxy.overrideResult("arbiter_getSummary", protocol.Errorf(protocol.ReasonRecovering, "downloading the state"))
-	p.waitForText(".stale #alert", `^Recovering This replica serves no data`)
+	p.WaitForText(".stale #alert", `^Recovering This replica serves no data`)
 	p.proxy.overrideResult("arbiter_getSummary", protocol.Errorf(protocol.ReasonOverloaded, "the queue is full"))
-	p.waitForText(".stale #alert", `^Overloaded This replica refuses`)
+	p.WaitForText(".stale #alert", `^Overloaded This replica refuses`)
 
 	summary, err := chain.Client.GetSummary(t.Context())
 	require.NoError(t, err)
@@ -64,10 +65,10 @@ func TestRecoveringOverloadedImbalancedAndDegradedStates(t *testing.T) {
 	p.proxy.overrideResult("arbiter_getStatus", protocol.Status{Members: []protocol.Member{
 		{Name: "a", Reachable: true, Ready: true}, {Name: "b", Reachable: true, Ready: true}, {Name: "c"},
 	}})
-	p.waitForText("#notices", `^Ledger imbalance`)
-	p.waitForText("#ledger-state", `Imbalance`)
-	p.waitForText("#alert", `^1 of 3 replicas out of service .* without c`)
-	p.waitForText("#connection", `^Degraded$`)
+	p.WaitForText("#notices", `^Ledger imbalance`)
+	p.WaitForText("#ledger-state", `Imbalance`)
+	p.WaitForText("#alert", `^1 of 3 replicas out of service .* without c`)
+	p.WaitForText("#connection", `^Degraded$`)
 }
 
 func TestWithdrawalFromEndorsementToPayment(t *testing.T) {
@@ -96,14 +97,14 @@ func TestWithdrawalFromEndorsementToPayment(t *testing.T) {
 	receipt := map[string]any{"blockNumber": "0x7", "logs": []any{}}
 	services.overrideResult("eth_getTransactionReceipt", receipt)
 	p.submitSearch(transactionHash.Hex(), `^Transaction .* in block 7 of epoch 1 Waiting for an endorsement`)
-	p.waitForText("#tree", `unendorsed`)
-	p.waitForText("#totals", `Epoch 1 waits for an endorsement`)
+	p.WaitForText("#tree", `unendorsed`)
+	p.WaitForText("#totals", `Epoch 1 waits for an endorsement`)
 	receipt = map[string]any{"blockNumber": "0x7", "logs": []any{withdrawal.NewLog()}}
 	services.overrideResult("eth_getTransactionReceipt", receipt)
 	chain.Submit(t, chain.SignBond(operator.Address()))
 	chain.Submit(t, chain.SignProposal(operator, claim, 0))
-	p.waitForText("#results", `^Withdrawal `+withdrawal.Hash().Hex()[:8]+`.* of 0.5 ETH .* Claimable in (1h 59m|2h)`)
-	p.waitForText("#tree", ` endorsed`)
+	p.WaitForText("#results", `^Withdrawal `+withdrawal.Hash().Hex()[:8]+`.* of 0.5 ETH .* Claimable in (1h 59m|2h)`)
+	p.WaitForText("#tree", ` endorsed`)
 	chain.Submit(t, chain.SignValidityProof(chain.Prover, claim))
 	p.submitSearch(withdrawal.Hash().Hex(), `Claimable in 30m The root is final`)
 	p.submitSearch("block 7", `Claimable in 30m The root is final`)
@@ -119,15 +120,15 @@ func TestWithdrawalFromEndorsementToPayment(t *testing.T) {
 		services.overrideResult("bridge_getStatus", bridge.Status{Totals: bridge.Totals{Control: summary.Bridge}})
 	}
 	controlBridge(protocol.BridgeControl{Action: protocol.BridgePause, Note: "maintenance"})
-	p.waitForText("#notices", `^Bridge paused .* Cause: maintenance Parameter change pending Change 1 \(bond\)`)
+	p.WaitForText("#notices", `^Bridge paused .* Cause: maintenance Parameter change pending Change 1 \(bond\)`)
 	p.submitSearch(withdrawal.Hash().Hex(), `Bridge paused`)
-	p.saveScreenshot("paused")
+	p.SaveScreenshot("paused")
 	p.openRoute("parameters", `^Change 1 .* Bond 2,000 wei In force, under rule version 2 .* Bond 1,000 wei`)
 	p.closeDialog()
 
 	services.overrideResult("bridge_getRoot", bridge.HeldRoot{})
 	controlBridge(protocol.BridgeControl{Action: protocol.BridgeResume})
-	p.waitForText("#results", `Final and claimable`)
+	p.WaitForText("#results", `Final and claimable`)
 	release := protocol.Release{WithdrawalHash: withdrawal.Hash(), Epoch: 1, Value: withdrawal.Value}
 	chain.Submit(t, chain.Sign(operator, protocol.Submission{Release: &release}))
 	services.overrideResult("bridge_getRelease", protocol.Errorf(protocol.ReasonRecovering, "the release is held"))
@@ -137,5 +138,5 @@ func TestWithdrawalFromEndorsementToPayment(t *testing.T) {
 	services.overrideResult("bridge_getRelease", bridge.Release{Number: 1, Release: release})
 	p.submitSearch(transactionHash.Hex(), `Paid The bridge paid it as release 1`)
 	p.submitSearch("block 7", `Denied`)
-	p.waitForText("#notices", `^Roots denied`)
+	p.WaitForText("#notices", `^Roots denied`)
 }

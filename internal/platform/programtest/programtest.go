@@ -9,7 +9,7 @@ import (
 
 // FindProgram returns the path of the first of names that is on PATH. Without one it skips the test, or fails it if
 // the variable CI is set, as scripts/test does.
-func FindProgram(t *testing.T, names ...string) string {
+func FindProgram(t testing.TB, names ...string) string {
 	t.Helper()
 	for _, name := range names {
 		if path, err := exec.LookPath(name); err == nil {

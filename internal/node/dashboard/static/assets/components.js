@@ -1,7 +1,7 @@
 // Elements that several panels share.
 
+import { abbreviateHash } from "./abbreviations.js";
 import { createElement } from "./dom.js";
-import { abbreviateHash } from "./format.js";
 /** @import { Content } from "./dom.js" */
 
 /** @param {string} className @param {...Content} children */
@@ -41,14 +41,20 @@ export function createCopyable(text) {
   return createElement("span", {}, createCode(text), " ", button);
 }
 
-/** @param {Api.Hex} hash */
-export function createShortHash(hash) {
-  return createElement("code", { title: hash }, abbreviateHash(hash));
+/** @param {Api.Hex} hash @param {string} [query] see abbreviateHash */
+export function createShortHash(hash, query) {
+  return createElement("code", { title: hash }, abbreviateHash(hash, query));
 }
 
 /** @param {string} route a view of views.js with its arguments @param {Content} content */
 export function createLink(route, content) {
   return createElement("a", { href: `#${route}` }, content);
+}
+
+/** @param {Record<string, string | false>} routes by label. false omits a link. */
+export function createLinkRow(routes) {
+  const links = Object.entries(routes).flatMap(([label, route]) => (route ? [createLink(route, label)] : []));
+  return links.length > 0 ? createParagraph("note links", ...links) : "";
 }
 
 /** @param {string} state selects the color @param {number} fraction from 0 to 1 */

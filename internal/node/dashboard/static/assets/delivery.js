@@ -1,11 +1,11 @@
 // Polls of the steps before a seal and after a resolution. Each can block while its step is down, so each has its own loop.
 
-import { callMethod, catchRpcError, lookUpValue } from "./rpc.js";
+import { callMethod, catchRpcError, getRecord, lookUpValue } from "./rpc.js";
 import { state } from "./state.js";
 
 /** @param {number} intervalMs */
 export function pollDelivery(intervalMs) {
-  for (const refresh of [refreshSchedule, refreshBridge, refreshCertificate, refreshL1]) {
+  for (const refresh of [refreshSchedule, refreshBridge, refreshCertificate, refreshL1, refreshOutages]) {
     repeatRefresh(refresh, intervalMs);
   }
 }
@@ -34,4 +34,8 @@ async function refreshCertificate() {
 
 async function refreshL1() {
   state.l1 = await callMethod("getL1Status");
+}
+
+async function refreshOutages() {
+  state.outages = await getRecord("outages");
 }

@@ -1,6 +1,6 @@
 // The details dialog. The URL fragment selects its view, so that every view has a link.
 
-import { getElement, setContent } from "./dom.js";
+import { dialogOpener, getElement, setContent } from "./dom.js";
 import { LiveRegion } from "./live.js";
 import { createInputError } from "./parse.js";
 import { views } from "./views.js";
@@ -14,11 +14,30 @@ let depth = 0;
 let displayedRoute = location.hash;
 /** Set from closing the dialog until the browser has left its history entries. */
 let isClosing = false;
+/** The heading of the card from which the dialog was opened. @type {HTMLElement | null | undefined} */
+let openerHeading;
 
 export function initializeDetails() {
+  dialog.addEventListener("close", restoreFocus);
   dialog.addEventListener("close", leaveRoutes);
+  // A navigation to a fragment removes the focus before popstate.
+  document.addEventListener("click", ({ target }) => {
+    if (dialog.open || !(target instanceof Element)) return;
+    dialogOpener.element = target.closest('a[href^="#"]');
+    openerHeading = dialogOpener.element?.closest(".card")?.querySelector("h2");
+  });
   window.addEventListener("popstate", showRoute);
   showRoute();
+}
+
+/** Focuses the link that opened the dialog, or its card if that link is gone. */
+function restoreFocus() {
+  if (dialog.open) return;
+  const { element } = dialogOpener;
+  openerHeading?.setAttribute("tabindex", "-1");
+  (element instanceof HTMLElement && element.isConnected ? element : openerHeading)?.focus({ preventScroll: true });
+  dialogOpener.element = null;
+  openerHeading = null;
 }
 
 function leaveRoutes() {

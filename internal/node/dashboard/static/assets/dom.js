@@ -2,6 +2,9 @@
 
 /** @typedef {Node | string} Content */
 
+/** The link that has opened the dialog. @type {{ element: Element | null }} */
+export const dialogOpener = { element: null };
+
 const svgTags = new Set(["svg", "path"]);
 
 /**
@@ -53,8 +56,11 @@ function patchChildren(target, source) {
     return existing ?? node;
   });
   for (const node of [...unmatched.values()].flat()) {
-    // A row of a permanent list stays while it has the focus, even if newer rows have displaced it.
-    const isPinned = node instanceof Element && node.matches(".permanent tr") && node.contains(document.activeElement);
+    // A row of a permanent list stays while it has the focus or will get it back, even if newer rows have displaced it.
+    const isPinned =
+      node instanceof Element &&
+      node.matches(".permanent tr") &&
+      (node.contains(document.activeElement) || node.contains(dialogOpener.element));
     if (!isPinned) node.remove();
   }
   let position = target.firstChild;

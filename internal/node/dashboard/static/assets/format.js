@@ -36,8 +36,3 @@ export function formatDuration(milliseconds) {
   else if (minutes > 0) text = `${minutes}m ${seconds % 60}s`;
   return text.replace(/ 0.$/, "");
 }
-
-/** @param {Api.Hex} hash */
-export function abbreviateHash(hash) {
-  return `${hash.slice(0, 8)}…${hash.slice(-4)}`;
-}

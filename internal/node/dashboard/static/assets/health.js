@@ -14,9 +14,9 @@ export function hasQuorum({ name, leader, members }) {
   return name !== leader || unreachable.length === 0 || 2 * unreachable.length < voters.length;
 }
 
-/** @param {RpcError | undefined} failure */
-export function renderConnection(failure) {
-  document.body.classList.toggle("stale", Boolean(failure));
+/** @param {RpcError | undefined} failure @param {{ isDegraded: boolean, isUpdating: boolean }} conditions */
+export function renderConnection(failure, { isDegraded, isUpdating }) {
+  document.body.classList.toggle("stale", Boolean(failure) || isUpdating);
   const status = failure?.reason === "unreachable" ? undefined : state.status;
   renderReplicas(status);
   if (failure) {
@@ -26,6 +26,7 @@ export function renderConnection(failure) {
     setContent("alert", createNotice("error", title, explanation, staleness, ...createReplicaLinks()));
     return;
   }
+  if (isUpdating) return setContent("connection", createBadge("", "Updating"));
   const members = status?.members ?? [];
   const failed = members.filter((member) => !member.reachable || !member.ready);
   if (failed.length > 0) {
@@ -33,7 +34,6 @@ export function renderConnection(failure) {
     setContent("alert", createMemberNotice(members, failed));
     return;
   }
-  const isDegraded = state.isUncertified || state.isBridgeSilent || state.bridge?.haltCause;
   const badge = isDegraded ? createBadge("warning", "Degraded") : createBadge("ok", "Live");
   setContent("connection", state.snapshot ? badge : createBadge("", "Connecting"));
   setContent("alert");
@@ -55,7 +55,7 @@ function createReplicaLinks() {
   const urls = (state.services?.replicaUrls ?? []).map((url) => new URL(url.replace(/^ws/, "http")));
   const links = urls
     .filter((url) => url.origin !== location.origin)
-    .map((url) => createElement("a", { href: url.href }, url.host));
+    .map((url) => createElement("a", { href: new URL(location.search + location.hash, url).href }, url.host));
   return links.flatMap((link, index) => [index === 0 ? " Try another replica: " : ", ", link]);
 }
 

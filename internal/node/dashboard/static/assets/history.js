@@ -1,7 +1,7 @@
 // Lookups of roots and of deleted claims, for which the API has no index.
 
+import { abbreviateHash } from "./abbreviations.js";
 import { createLink } from "./components.js";
-import { abbreviateHash } from "./format.js";
 import { scanList, scanPendingClaims } from "./lists.js";
 import { createEpochLink, createResult, createStatusAnswer, loadClaimResult } from "./results.js";
 import { callMethod } from "./rpc.js";
@@ -52,4 +52,10 @@ export async function findRemovedClaimResult(matches) {
   if (!epoch || !removal?.status) return undefined;
   const link = createLink(`claim/${claimId}`, `Claim ${abbreviateHash(claimId)}`);
   return createResult([link, " in ", createEpochLink(epoch)], createStatusAnswer(removal.status));
+}
+
+/** Returns the proposers of a claim among the newest events, oldest first. @param {Api.Hex} id */
+export async function findBackers(id) {
+  const proposals = (await loadRecentEvents()).filter(({ kind, claimId }) => kind === "proposed" && claimId === id);
+  return [...new Set(proposals.reverse().map(({ account = "" }) => account))];
 }

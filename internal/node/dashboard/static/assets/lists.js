@@ -54,18 +54,22 @@ export async function loadDescending(method, last, count) {
  * @returns {Promise<Api.Results[Method]["items"]>}
  */
 export async function scanList(method, last, oldest = 1) {
-  const items = [];
+  const pages = [];
   const firstPage = Math.floor(Math.max(oldest - 1, last - scanLength) / pageSize);
   for (let start = firstPage * pageSize + 1; start <= last; start += pageSize) {
     const first = Math.max(start, oldest);
-    const count = Math.min(start + pageSize, last + 1) - first;
-    const key = `${method} ${first} ${count}`;
-    const page = pageCache.get(key) ?? (await loadRange(method, first, count));
-    if (pageCache.size >= maxCachedPages) pageCache.clear();
-    pageCache.set(key, page);
-    items.push(...page);
+    pages.push(loadCachedRange(method, first, Math.min(start + pageSize, last + 1) - first));
   }
-  return items.reverse().slice(0, scanLength);
+  return (await Promise.all(pages)).flat().reverse().slice(0, scanLength);
+}
+
+/** @param {ListMethod} method @param {number} first @param {number} count @returns {Promise<any[]>} */
+async function loadCachedRange(method, first, count) {
+  const key = `${method} ${first} ${count}`;
+  const page = pageCache.get(key) ?? (await loadRange(method, first, count));
+  if (pageCache.size >= maxCachedPages) pageCache.clear();
+  pageCache.set(key, page);
+  return page;
 }
 
 /**
@@ -77,7 +81,7 @@ export async function scanPendingClaims(matches, limit) {
   const found = [];
   /** @type {Api.Hex | null} */
   let cursor = "0x0";
-  for (let scannedCount = 0; cursor && scannedCount < maxScannedClaims && found.length < limit; ) {
+  for (let scannedCount = 0; cursor && scannedCount < maxScannedClaims && found.length < limit;) {
     /** @type {Api.Page<Api.Claim>} */
     const page = await callMethod("getClaims", cursor, pageSize);
     found.push(...page.items.filter(matches));

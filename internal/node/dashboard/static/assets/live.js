@@ -2,13 +2,11 @@
 
 import { createHighlight, createParagraph } from "./components.js";
 import { createElement, setContent } from "./dom.js";
+import { classifyAge } from "./freshness.js";
 import { catchRpcError, describeFailure } from "./rpc.js";
 import { state } from "./state.js";
 /** @import { Content } from "./dom.js" */
 /** @import { RpcError } from "./rpc.js" */
-
-/** Data that has not been confirmed for this long is no longer presented as current. */
-export const maxAgeMs = 3000;
 
 /**
  * @typedef {object} Subject
@@ -60,12 +58,12 @@ export class LiveRegion {
     if (!this.#subject) return setContent(this.#id);
     const { loaded, failure } = this.#subject;
     if (!loaded) return setContent(this.#id, failure ? createFailure(failure) : createParagraph("muted", "Loading…"));
-    const isStale = Boolean(failure ?? state.failure) || loaded.usesCache || Date.now() - loaded.timeMs > maxAgeMs;
+    const age = failure || state.failure || loaded.usesCache ? "overdue" : classifyAge(loaded.timeMs);
     const warning = `Not current: last updated at ${new Date(loaded.timeMs).toLocaleTimeString()}.`;
     return setContent(
       this.#id,
-      ...(isStale ? [createParagraph("caution", warning)] : []),
-      createElement("div", { class: isStale ? "outdated" : "" }, loaded.content.cloneNode(true)),
+      ...(age === "overdue" ? [createParagraph("caution", warning)] : []),
+      createElement("div", { class: age === "current" ? "" : "outdated" }, loaded.content.cloneNode(true)),
     );
   }
 }

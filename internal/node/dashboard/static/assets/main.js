@@ -4,12 +4,14 @@ import { pollDelivery } from "./delivery.js";
 import { details, initializeDetails } from "./details.js";
 import { getElement, setContent } from "./dom.js";
 import { formatInteger } from "./format.js";
+import { classifyAge, recordRoundTrip, recordVisibility } from "./freshness.js";
 import { hasQuorum, renderConnection } from "./health.js";
 import { countColumns } from "./layout.js";
 import { pageCache } from "./lists.js";
-import { maxAgeMs } from "./live.js";
+import { getUrlParameter, setUrlParameter } from "./location.js";
 import { renderNotices } from "./notices.js";
 import { createEliminationTable, createRootTable, renderDeployment, renderLedger, renderTotals } from "./panels.js";
+import { matchInteger } from "./parse.js";
 import { callMethod, catchRpcError, lookUpValue, RpcError } from "./rpc.js";
 import { initializeSearch, searchResults } from "./search.js";
 import { loadSnapshot } from "./snapshot.js";
@@ -20,7 +22,7 @@ const pollIntervalMs = 1000;
 const countdownIntervalMs = 100;
 const liveRegions = [searchResults, details];
 
-/** The tree's first epoch. null follows the oldest unresolved epoch. @type {number | null} */
+/** The tree's first epoch. null follows the oldest dispute or unresolved epoch. @type {number | null} */
 let selectedEpoch = null;
 /** The wall-clock time at which the last refresh ended. Unlike performance.now(), it advances while a device sleeps. */
 let refreshedAtMs = Date.now();
@@ -49,9 +51,11 @@ async function refreshPage() {
 
 async function loadState() {
   if (!state.services) lookUpValue("services").then((services) => Object.assign(state, { services }), catchRpcError);
+  const startMs = performance.now();
   const status = await callMethod("getStatus").catch(catchRpcError);
   state.status = status instanceof RpcError ? undefined : status;
   if (status instanceof RpcError) throw status;
+  recordRoundTrip(performance.now() - startMs);
   if (!hasQuorum(status)) throw new RpcError("no_quorum", "");
   const viewport = { firstEpoch: selectedEpoch, columnCount: countColumns(getElement("tree").clientWidth) };
   const snapshot = await loadSnapshot(viewport, state.snapshot);
@@ -74,12 +78,14 @@ function renderPage() {
 
 /** Renders what changes between two refreshes: countdowns, and the marks on data that has become too old. */
 function renderTimedContent() {
-  const isOverdue = Date.now() - refreshedAtMs > maxAgeMs;
-  renderConnection(state.failure ?? (isOverdue ? new RpcError("unreachable", "") : undefined));
+  if (!document.hidden) recordVisibility();
+  const age = classifyAge(refreshedAtMs);
+  const clock = readClock();
+  const isDegraded = state.config && state.snapshot ? renderNotices(state.snapshot, state.config, clock.nowMs) : false;
+  const failure = state.failure ?? (age === "overdue" ? new RpcError("unreachable", "") : undefined);
+  renderConnection(failure, { isDegraded, isUpdating: age === "updating" });
   for (const region of liveRegions) region.renderContent();
   if (!state.config || !state.snapshot) return;
-  const clock = readClock();
-  renderNotices(state.snapshot.summary, state.config, clock.nowMs);
   renderTotals(state.snapshot, clock.nowMs);
   renderTree(state.snapshot.columns, clock);
 }
@@ -101,7 +107,8 @@ function renderNavigation({ firstEpoch, columns, summary }) {
 
 /** @param {number | null} firstEpoch */
 function setFirstEpoch(firstEpoch) {
-  selectedEpoch = firstEpoch;
+  selectedEpoch = firstEpoch === null ? null : Math.max(0, firstEpoch);
+  setUrlParameter("from", String(selectedEpoch ?? ""));
   requestRefresh();
 }
 
@@ -125,9 +132,15 @@ document.addEventListener("click", ({ target }) => {
 window.addEventListener("resize", () => {
   if (state.snapshot?.columnCount !== countColumns(getElement("tree").clientWidth)) requestRefresh();
 });
-document.addEventListener("visibilitychange", () => requestRefresh());
+document.addEventListener("visibilitychange", () => {
+  requestRefresh();
+  reloadLiveRegions();
+  renderTimedContent();
+});
 setInterval(() => document.hidden || renderTimedContent(), countdownIntervalMs);
 setInterval(reloadLiveRegions, pollIntervalMs);
+const linkedEpoch = matchInteger(getUrlParameter("from"));
+if (linkedEpoch !== undefined) selectedEpoch = Number(linkedEpoch);
 initializeSearch();
 initializeDetails();
 pollReplica();

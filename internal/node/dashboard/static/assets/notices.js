@@ -6,11 +6,25 @@ import { formatDuration, formatInteger } from "./format.js";
 import { isLedgerBalanced } from "./panels.js";
 import { describePendingChange } from "./parameters.js";
 import { problemTitles } from "./portal.js";
+import { createEpochLink } from "./results.js";
 import { state } from "./state.js";
+import { getDeadlineMs } from "./tree.js";
 
-/** @param {Api.Summary} summary @param {Api.Config} config @param {number} nowMs arbiter time */
-export function renderNotices({ bridge, ledger, frozenUntilMs }, config, nowMs) {
-  const notices = state.failure ? [] : createDeliveryNotices();
+/** A dispute normally ends within seconds of the deadline, even if its wrong claim has arrived just before. */
+const overdueDisputeMs = 5000;
+
+/**
+ * Returns true if a notice other than that of a pending change is displayed.
+ * @param {import("./snapshot.js").Snapshot} snapshot @param {Api.Config} config @param {number} nowMs arbiter time
+ */
+export function renderNotices({ summary: { bridge, ledger, frozenUntilMs }, backlog }, config, nowMs) {
+  const notices = state.failure ? [] : [...createOutageNotices(), ...createDeliveryNotices()];
+  const [oldest] = backlog;
+  const overdueMs = oldest?.state === "disputed" ? nowMs - Math.min(...oldest.claims.map(getDeadlineMs)) : 0;
+  if (overdueMs > overdueDisputeMs) {
+    const explanation = ` still waits for proofs, ${formatDuration(overdueMs)} after its deadline.`;
+    notices.push(createNotice("warning", "Dispute overdue", createEpochLink(oldest.epoch, "Epoch"), explanation));
+  }
   if (!isLedgerBalanced(ledger)) {
     notices.push(
       createNotice("error", "Ledger imbalance", "The deposited bonds differ from those held plus those paid."),
@@ -36,6 +50,7 @@ export function renderNotices({ bridge, ledger, frozenUntilMs }, config, nowMs) 
       ),
     );
   }
+  const isDegraded = notices.length > 0;
   for (const pending of config.pendingChanges) {
     const description = `${describePendingChange(pending, config.parameters, nowMs)}. `;
     notices.push(
@@ -43,14 +58,35 @@ export function renderNotices({ bridge, ledger, frozenUntilMs }, config, nowMs) 
     );
   }
   setContent("notices", ...notices);
+  return isDegraded;
+}
+
+/** The other services have notices with more detail below. */
+function createOutageNotices() {
+  const { rollup, executors, executor } = Object.groupBy(state.outages ?? [], ({ service }) => service);
+  const formatLength = (/** @type {Api.Outage[]} */ [outage]) => formatDuration(outage.endUnixMs - outage.startUnixMs);
+  const notices = [];
+  if (rollup) {
+    const explanation = `No rollup node has reported a new block for ${formatLength(rollup)}.`;
+    notices.push(createNotice("error", "Rollup down", explanation, " New epochs are not sealed or certified."));
+  }
+  if (executors) {
+    const explanation = `No executor has answered for ${formatLength(executors)}. A disputed epoch cannot resolve.`;
+    notices.push(createNotice("error", "Executors down", explanation));
+  } else if (executor) {
+    const names = executor.map(({ machine }) => machine).join(", ");
+    notices.push(createNotice("warning", "Executor unreachable", `Proofs continue without: ${names}`));
+  }
+  return notices;
 }
 
 function createDeliveryNotices() {
   const notices = [];
   if (state.isUncertified) {
-    const problem = state.status?.rootCheck?.problem;
+    // The text of the problem names the rollup node, whose address is private.
+    const cause = state.status?.rootCheck?.problem ? " This replica's rollup node is down or disagrees." : "";
     const explanation = "No majority of the voters has confirmed the latest root, so nothing is paid against it.";
-    notices.push(createNotice("error", "Root not certified", explanation, problem ? ` Cause: ${problem}` : ""));
+    notices.push(createNotice("error", "Root not certified", explanation, cause));
   }
   for (const { kind, detail } of state.l1?.problems ?? []) {
     notices.push(createNotice("error", problemTitles[kind], `Cause: ${detail}.`));

@@ -106,9 +106,9 @@ export function renderLedger({ ledger, payoutCount }) {
 /** @param {Api.Epoch[]} epochs resolved ones */
 export function createRootTable(epochs) {
   const rows = epochs.map(({ epoch, l2BlockNumber, root }) => [
-    formatInteger(epoch),
+    createLink(`epoch/${Number(epoch)}`, formatInteger(epoch)),
     formatInteger(l2BlockNumber),
-    createShortHash(root ?? ""),
+    createShortHash(root ?? "", `epoch ${Number(epoch)}`),
     createLink(`root/${Number(epoch)}`, "View"),
   ]);
   return createTable(["Epoch", "Block", "Output root", "Certificate"], rows, "No epoch has resolved yet.");

@@ -1,11 +1,12 @@
 // One search result for each kind of subject. A subject's own view starts with the same result.
 
+import { abbreviateHash } from "./abbreviations.js";
 import { createHighlight, createLink, createParagraph } from "./components.js";
 import { createElement } from "./dom.js";
-import { abbreviateHash, formatAmount, formatCount, formatDuration, formatInteger } from "./format.js";
+import { formatAmount, formatCount, formatDuration, formatInteger } from "./format.js";
 import { scanList } from "./lists.js";
 import { loadPortalAnswer } from "./portal.js";
-import { callMethod, lookUpValue } from "./rpc.js";
+import { callMethod, catchRpcError, lookUpValue } from "./rpc.js";
 import { createAnswer, findEpochOfBlock, loadSettlement, loadUnconfirmedAnswer } from "./settlement.js";
 import { loadConfig, loadL1Status, loadSummary, lookUpInBridge } from "./state.js";
 import { getDeadlineMs, needsEndorsement } from "./tree.js";
@@ -14,6 +15,9 @@ import { describeTransfer, listWithdrawals } from "./withdrawal.js";
 /** @import { Listing } from "./address_withdrawals.js" */
 /** @import { Answer } from "./settlement.js" */
 /** @import { Transfer } from "./withdrawal.js" */
+
+/** The transaction that each looked-up hash has led to, which saves three round trips. @type {Map<Api.Hex, Api.Hex>} */
+const transactionHashes = new Map();
 
 /** @param {Content[]} subject @param {Answer} answer */
 export function createResult(subject, { state, headline, explanation }) {
@@ -83,18 +87,32 @@ export async function loadTransactionResult(hash, findOtherResult = async () => 
   return results.length === 1 ? results[0] : createElement("div", {}, ...(await Promise.all(results)));
 }
 
+/** @param {Api.Hex} hash that of a transaction or of a withdrawal */
+export function isKnownTransaction(hash) {
+  return transactionHashes.has(hash);
+}
+
 /** Only the reference rollup also finds a transaction by its withdrawal's hash. @param {Api.Hex} hash */
 async function loadReceipt(hash) {
-  const receipt = await lookUpValue("receipt", hash);
-  if (receipt !== null) return receipt;
-  const withdrawal = await lookUpValue("withdrawal", hash);
-  return withdrawal ? lookUpValue("receipt", withdrawal.transactionHash) : null;
+  let transactionHash = transactionHashes.get(hash) ?? hash;
+  let receipt = await lookUpValue("receipt", transactionHash);
+  const withdrawal = receipt === null && (await lookUpValue("withdrawal", hash));
+  if (withdrawal) {
+    transactionHash = withdrawal.transactionHash;
+    receipt = await lookUpValue("receipt", transactionHash);
+  }
+  if (receipt) transactionHashes.set(hash, transactionHash);
+  else transactionHashes.delete(hash);
+  return receipt;
 }
 
 /** Returns undefined unless the withdrawal has a release. @param {Api.Hex} query @param {Api.Hex} hash */
 async function loadReleaseResult(query, hash) {
+  // The arbiter's failure matters only without a payment.
+  const listing = callMethod("getRelease", hash);
+  listing.catch(catchRpcError);
   const payment = await lookUpInBridge("release", hash);
-  const release = payment ?? (await callMethod("getRelease", hash));
+  const release = payment ?? (await listing);
   if (!release) return undefined;
   const answer = payment
     ? createAnswer("ok", "Paid", `The bridge paid it as release ${formatInteger(release.number)}.`)
@@ -104,7 +122,7 @@ async function loadReleaseResult(query, hash) {
 
 /** @param {Api.Hex} query the hash that found it @param {Api.Hex} hash @param {Transfer} transfer */
 function describeWithdrawal(query, hash, transfer) {
-  const link = createLink(`withdrawal/${query}`, `Withdrawal ${abbreviateHash(hash)}`);
+  const link = createLink(`withdrawal/${query}`, `Withdrawal ${abbreviateHash(hash, query)}`);
   return [link, ...describeTransfer(transfer)];
 }
 
@@ -151,10 +169,11 @@ export async function loadAccountResult({ address, balance, eliminated, pendingP
       subject,
       createAnswer("error", "Eliminated", "It has forfeited its bond, and can't propose again."),
     );
-  const { bond, vanguards } = (await loadConfig()).parameters;
+  const { bond, vanguards, treasury } = (await loadConfig()).parameters;
   if (BigInt(balance) === 0n && !vanguards.includes(address)) {
     const payouts = listing?.rows.length ? undefined : await describePayouts(address);
-    return createResult(subject, payouts ?? describeListing(listing));
+    const role = address === treasury && createAnswer("ok", "Treasury", "It receives a share of each forfeited bond.");
+    return createResult(subject, payouts ?? (role || describeListing(listing)));
   }
   const role = vanguards.includes(address) ? "This vanguard" : "It";
   const proposals = formatCount(pendingProposals, "pending proposal");

@@ -48,16 +48,29 @@ export async function lookUpValue(name, ...parameters) {
   return value?.noAnswer ? undefined : value;
 }
 
+/**
+ * Returns the replica's own record from /v1/, or null if it has none. That needs no quorum.
+ * @template {keyof Api.Records} Name
+ * @param {Name} name
+ * @param {string} suffix the rest of the URL
+ * @returns {Promise<Api.Records[Name] | null>}
+ */
+export async function getRecord(name, suffix = "") {
+  const value = await fetchJson(`v1/${name}${suffix}`, {}, null);
+  if (value?.error) throw new RpcError("overloaded", value.error.message);
+  return value;
+}
+
 /** Encodes a number as a hex quantity. @param {string | number | bigint} value */
 function encodeParameter(value) {
   return typeof value === "string" ? value : `0x${value.toString(16)}`;
 }
 
-/** @param {string} url @param {RequestInit} [request] */
-async function fetchJson(url, request) {
+/** @param {string} url @param {RequestInit} [request] @param {null} [absentValue] the result for status 404 */
+async function fetchJson(url, request, absentValue) {
   try {
     const response = await fetch(url, { ...request, signal: AbortSignal.timeout(timeoutMs) });
-    return await response.json();
+    return response.status === 404 && absentValue !== undefined ? absentValue : await response.json();
   } catch (error) {
     throw new RpcError("unreachable", String(error));
   }

@@ -9,11 +9,12 @@ const maxBacklogLength = 200;
 /**
  * @typedef {object} Viewport The epochs that the tree displays.
  * @property {number} columnCount
- * @property {number | null} firstEpoch null follows the oldest unresolved epoch.
+ * @property {number | null} firstEpoch null follows the oldest dispute, or else the oldest unresolved epoch.
  *
  * @typedef {object} Snapshot
  * @property {Api.Summary} summary
  * @property {number} receivedAtMs performance.now() when the summary arrived.
+ * @property {Viewport} viewport
  * @property {number} firstEpoch
  * @property {number} columnCount
  * @property {Api.Epoch[]} columns The sealed epochs of the viewport.
@@ -31,28 +32,31 @@ const maxBacklogLength = 200;
 export async function loadSnapshot(viewport, previous) {
   const summary = await callMethod("getSummary");
   const { columnCount } = viewport;
-  const firstEpoch = selectFirstEpoch(viewport, summary);
-  const header = { summary, receivedAtMs: performance.now(), firstEpoch, columnCount };
+  const header = { summary, receivedAtMs: performance.now(), viewport, columnCount };
   if (
     previous?.summary.eventCount === summary.eventCount &&
-    previous.firstEpoch === firstEpoch &&
+    previous.viewport.firstEpoch === viewport.firstEpoch &&
     previous.columnCount === columnCount
   ) {
     return { ...previous, ...header };
   }
-  const [columns, backlog, roots, eliminations] = await Promise.all([
-    loadRange("getEpochs", firstEpoch, columnCount),
+  const [backlog, roots, eliminations] = await Promise.all([
     loadBacklog(summary),
     loadDescending("getEpochs", Number(summary.resolvedEpoch), recentRowCount),
     loadDescending("getEliminations", Number(summary.ledger.eliminatedCount), recentRowCount),
   ]);
-  return { ...header, columns, backlog, roots, eliminations };
+  const firstEpoch = selectFirstEpoch(viewport, summary, backlog);
+  const loaded = [...roots.toReversed(), ...backlog].filter(({ epoch }) => Number(epoch) >= firstEpoch);
+  const isLoaded = Number(loaded[0]?.epoch) === firstEpoch && loaded.length >= columnCount;
+  const columns = isLoaded ? loaded.slice(0, columnCount) : await loadRange("getEpochs", firstEpoch, columnCount);
+  return { ...header, firstEpoch, columns, backlog, roots, eliminations };
 }
 
-/** @param {Viewport} viewport @param {Api.Summary} summary */
-function selectFirstEpoch({ firstEpoch, columnCount }, summary) {
-  const maximum = Number(summary.sealedEpoch) - columnCount + 1;
-  return Math.max(0, Math.min(firstEpoch ?? Number(summary.resolvedEpoch), maximum));
+/** @param {Viewport} viewport @param {Api.Summary} summary @param {Api.Epoch[]} backlog */
+function selectFirstEpoch({ firstEpoch, columnCount }, summary, backlog) {
+  const disputedEpoch = Number(backlog.find(({ state }) => state === "disputed")?.epoch ?? 0);
+  const followedEpoch = Math.max(Number(summary.resolvedEpoch), disputedEpoch - columnCount + 1);
+  return Math.max(0, Math.min(firstEpoch ?? followedEpoch, Number(summary.sealedEpoch) - columnCount + 1));
 }
 
 /** @param {Api.Summary} summary */

@@ -12,6 +12,7 @@ const maxExtrapolationMs = 2000;
  *   status?: Api.Status,
  *   bridge?: Api.Bridge,
  *   l1?: Api.L1Status | null,
+ *   outages?: Api.Outage[] | null,
  *   schedule?: Api.Schedule,
  *   isBridgeSilent?: boolean,
  *   isUncertified?: boolean,

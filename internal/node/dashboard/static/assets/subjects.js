@@ -13,7 +13,7 @@ import {
 } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatAmount, formatCount, formatInteger } from "./format.js";
-import { findRemovedClaimResult } from "./history.js";
+import { findBackers, findRemovedClaimResult } from "./history.js";
 import { scanLength, scanList, scanPendingClaims } from "./lists.js";
 import { createClaimTable, createEliminationTable } from "./panels.js";
 import { parseHex, parseInteger } from "./parse.js";
@@ -53,34 +53,49 @@ export async function loadEpoch(text) {
 export async function loadClaim(text) {
   const id = parseHex(text, 64, "a claim ID");
   const claim = await callMethod("getClaim", id);
-  const evidence = !claim || claim.status === "faulty" ? await loadConviction(id, claim) : "";
+  // The API lists only the backers of a pending claim.
+  const backers = claim?.status === "pending" ? (claim.backers ?? []) : await findBackers(id);
+  const evidence = ["pending", "resolved"].includes(claim?.status ?? "")
+    ? ""
+    : await loadConviction(id, claim, backers);
+  const backerField = backers.length > 0 && { Backers: createBackerList(backers, Number(claim?.backerCount ?? 0)) };
   if (!claim) {
     const removed = await findRemovedClaimResult((hash) => hash === id);
     const placeholder = "This claim is unknown, or was deleted after its epoch resolved.";
-    return [removed ?? createParagraph("placeholder", placeholder), evidence];
+    return [removed ?? createParagraph("placeholder", placeholder), createFields({ ...backerField }), evidence];
   }
-  const backers = (claim.backers ?? []).map((address) =>
-    createParagraph("", createLink(`address/${address}`, createCode(address))),
-  );
-  const omittedCount = Number(claim.backerCount) - backers.length;
   const fields = createFields({
     ID: createCopyable(claim.id),
     "Output root": createCopyable(claim.root),
     Parent: createLink(`claim/${claim.parent}`, createCode(claim.parent)),
     Children: createLink(`children/${claim.id}`, "View pending children"),
-    ...(backers.length > 0 && {
-      Backers: createElement("div", {}, ...backers, omittedCount > 0 ? `and ${formatInteger(omittedCount)} more` : ""),
-    }),
+    ...backerField,
   });
   return [await loadClaimResult(claim), fields, evidence];
 }
 
-/** @param {Api.Hex} id @param {Api.Claim | null} claim */
-async function loadConviction(id, claim) {
+/** @param {Api.Hex[]} backers @param {number} backerCount */
+function createBackerList(backers, backerCount) {
+  const listed = backers.slice(0, maxTableLength);
+  const omittedCount = Math.max(backerCount, backers.length) - listed.length;
+  return createElement(
+    "div",
+    {},
+    ...listed.map((address) => createParagraph("", createLink(`address/${address}`, createCode(address)))),
+    omittedCount > 0 ? `and ${formatInteger(omittedCount)} more` : "",
+  );
+}
+
+/** @param {Api.Hex} id @param {Api.Claim | null} claim @param {Api.Hex[]} backers */
+async function loadConviction(id, claim, backers) {
   const eliminations = await loadRecentEliminations();
   const citing = eliminations.filter((item) => item.claimId === id);
-  if (citing.length > 0 || !claim) return createEliminationSection("Eliminated for this claim", citing);
-  // An elimination cites only one of the claims that its proof convicted.
+  if (citing.length > 0) return createEliminationSection("Eliminated for this claim", citing);
+  const ofBackers = eliminations.filter((item) => backers.includes(item.account));
+  if (ofBackers.length > 0 || !claim || claim.status === "orphaned") {
+    return createEliminationSection("Backers eliminated for another claim", ofBackers);
+  }
+  // The proposals are older than the scanned events.
   const related = eliminations.filter((item) => item.epoch === claim.epoch);
   if (related.length > 0)
     return createEliminationSection("Eliminated in its epoch, with evidence that cites another claim", related);
@@ -147,7 +162,7 @@ async function loadPayouts(address, last) {
   const next = Number(payouts[maxTableLength]?.number ?? last - scanLength);
   return createSection(
     next > 0 ? `Bond payouts, No. ${formatInteger(next + 1)} to ${formatInteger(last)}` : "Bond payouts",
-    createPayoutTable(payouts.slice(0, maxTableLength)),
+    createPayoutTable(address, payouts.slice(0, maxTableLength)),
     next > 0 ? createParagraph("note", createLink(`address/${address}/${next}`, "Older")) : "",
   );
 }
@@ -164,13 +179,12 @@ async function loadProposals({ address, pendingProposals }) {
   );
 }
 
-/** @param {Api.Payout[]} payouts */
-function createPayoutTable(payouts) {
-  const rows = payouts.map(({ number, kind, recipient, amount }) => [
-    kind,
-    createLink(`address/${recipient}`, createShortHash(recipient)),
-    formatInteger(number),
-    formatAmount(amount),
-  ]);
-  return createTable(["Kind", "Recipient", "No.", "Amount"], rows, "None is from or to this address.");
+/** @param {Api.Hex} address @param {Api.Payout[]} payouts from or to it */
+function createPayoutTable(address, payouts) {
+  const rows = payouts.map(({ number, kind, source, recipient, amount }) => {
+    const [direction, other] = recipient === address ? ["from ", source] : ["to ", recipient];
+    const link = createLink(`address/${other}`, createShortHash(other));
+    return [kind, createElement("span", {}, direction, link), formatInteger(number), formatAmount(amount)];
+  });
+  return createTable(["Kind", "From or to", "No.", "Amount"], rows, "None is from or to this address.");
 }

@@ -82,8 +82,8 @@ function setBox(element, box) {
 
 /** @param {Api.Epoch} epoch */
 function createEpochLabel({ epoch, state }) {
-  const name = createElement("strong", {}, Number(epoch) === 0 ? "Genesis" : `Epoch ${formatInteger(epoch)}`);
-  return createParagraph("epoch-label", name, createHighlight(state, state));
+  const name = createLink(`epoch/${Number(epoch)}`, Number(epoch) === 0 ? "Genesis" : `Epoch ${formatInteger(epoch)}`);
+  return createElement("p", { class: "epoch-label", "data-key": epoch }, name, createHighlight(state, state));
 }
 
 /** @param {TreeNode} node */

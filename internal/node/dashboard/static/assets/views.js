@@ -6,6 +6,7 @@ import {
   createFields,
   createHighlight,
   createLink,
+  createLinkRow,
   createParagraph,
   createShortHash,
 } from "./components.js";
@@ -55,7 +56,7 @@ async function loadRoot(epoch) {
   const root = await callMethod("getRoot", parseInteger(epoch, "an epoch number"));
   if (!root) return [createParagraph("placeholder", `Epoch ${epoch} has not resolved.`)];
   const fields = createFields({
-    Epoch: formatInteger(root.epoch),
+    Epoch: createLink(`epoch/${Number(root.epoch)}`, formatInteger(root.epoch)),
     "L2 block": formatInteger(root.l2BlockNumber),
     "Output root": createCopyable(root.root),
     Claim: createLink(`claim/${root.claimId}`, createCode(root.claimId)),
@@ -74,32 +75,29 @@ async function loadRoot(epoch) {
 
 /** @param {string} [lastEpoch] */
 async function loadRoots(lastEpoch) {
-  const { last, note } = selectLastNumber(lastEpoch, (await callMethod("getSummary")).resolvedEpoch, "resolved epoch");
-  return [note, createRootTable(await loadDescending("getEpochs", last, pageSize)), createOlderLink("roots", last)];
+  const count = (await callMethod("getSummary")).resolvedEpoch;
+  const { last, note } = selectLastNumber(lastEpoch, count, "resolved epoch");
+  const table = createRootTable(await loadDescending("getEpochs", last, pageSize));
+  return [note, table, createPageLinks("roots", last, count)];
 }
 
 /** @param {string} [lastNumber] */
 async function loadEliminations(lastNumber) {
-  const { last, note } = selectLastNumber(
-    lastNumber,
-    (await callMethod("getSummary")).ledger.eliminatedCount,
-    "elimination",
-  );
-  return [
-    note,
-    createEliminationTable(await loadDescending("getEliminations", last, pageSize)),
-    createOlderLink("eliminations", last),
-  ];
+  const count = (await callMethod("getSummary")).ledger.eliminatedCount;
+  const { last, note } = selectLastNumber(lastNumber, count, "elimination");
+  const table = createEliminationTable(await loadDescending("getEliminations", last, pageSize));
+  return [note, table, createPageLinks("eliminations", last, count)];
 }
 
 /**
- * Limits the number in a link to a list's length.
+ * Limits the number in a link to a list's length. Lists are numbered from 1, and 0 selects the first page.
  * @param {string | undefined} text
  * @param {Api.Hex} count
  * @param {string} noun
  */
 function selectLastNumber(text, count, noun) {
   const requested = parseInteger(text || count, "a number");
+  if (requested === 0n) return { last: Math.min(pageSize, Number(count)), note: "" };
   if (requested <= BigInt(count)) return { last: Number(requested), note: "" };
   return {
     last: Number(count),
@@ -157,7 +155,10 @@ function describeProof({ receipt, validity, proposal }) {
   };
 }
 
-/** @param {string} view @param {number} last the highest number on the current page */
-function createOlderLink(view, last) {
-  return last > pageSize ? createParagraph("note", createLink(`${view}/${last - pageSize}`, "Older")) : "";
+/** @param {string} view @param {number} last the highest number on the current page @param {Api.Hex} count */
+function createPageLinks(view, last, count) {
+  return createLinkRow({
+    Older: last > pageSize && `${view}/${last - pageSize}`,
+    Newer: last < Number(count) && `${view}/${Math.min(last + pageSize, Number(count))}`,
+  });
 }

@@ -1,7 +1,8 @@
 // The withdrawals in a receipt, and what each transfers.
 
+import { abbreviateHash } from "./abbreviations.js";
 import { createLink } from "./components.js";
-import { abbreviateHash, formatAmount, formatInteger } from "./format.js";
+import { formatAmount, formatInteger } from "./format.js";
 
 /**
  * What the user receives. A withdrawal through the messenger has another target, and no value if it is a token's.
