@@ -160,6 +160,7 @@ func newAttackFlags(s *bench.Scenario) []cli.Flag {
 	return []cli.Flag{
 		newCountFlag("identities", &s.Identities, 0, "bonded attackers of each attacked epoch"),
 		newCountFlag("attacked-epochs", &s.AttackedEpochs, 1, "epochs that are pending together, and attacked at once"),
+		newSwitchFlag("uneven", &s.IsUneven, "give a few --attacked-epochs most of all attackers, in random segments"),
 		newCountFlag("undisputed-epochs", &s.UndisputedEpochs, 0, "epochs of --depth that precede the attacked ones"),
 		newCountFlag("roots-per-identity", &s.RootsPerIdentity, 1, "wrong roots of each attacker in its epoch"),
 		&cli.StringFlag{

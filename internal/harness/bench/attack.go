@@ -17,16 +17,38 @@ import (
 // killLead is the time between the SIGKILL of the leader and the first deadline.
 const killLead = 10 * time.Millisecond
 
+// listIdentityCounts returns the attackers of each attacked epoch. Uneven counts follow Zipf's law, in a random order.
+func (s *Scenario) listIdentityCounts() []int {
+	counts := slices.Repeat([]int{s.Identities}, s.AttackedEpochs)
+	if !s.IsUneven {
+		return counts
+	}
+	var totalWeight float64
+	for rank := range counts {
+		totalWeight += 1 / float64(rank+1)
+	}
+	remainder := s.Identities * s.AttackedEpochs
+	for rank := range counts {
+		counts[rank] = int(float64(s.Identities*s.AttackedEpochs) / totalWeight / float64(rank+1))
+		remainder -= counts[rank]
+	}
+	counts[0] += remainder
+	adversary.NewSeed(s.Seed).Derive("epoch ranks").NewRandom().Shuffle(len(counts), func(i, j int) {
+		counts[i], counts[j] = counts[j], counts[i]
+	})
+	return counts
+}
+
 // planFlood describes the wrong siblings of a correct claim, and their branches.
-func (s *Scenario) planFlood(correct *agent.Claim) adversary.Plan {
+func (s *Scenario) planFlood(correct *agent.Claim, identityCount int) adversary.Plan {
 	plan := adversary.Plan{
 		Seed: adversary.NewSeed(s.Seed), Correct: correct, BranchLength: s.countBranchEpochs(),
-		RootCounts: slices.Repeat([]int{s.RootsPerIdentity}, s.Identities),
+		RootCounts: slices.Repeat([]int{s.RootsPerIdentity}, identityCount),
 	}
-	if s.RootsPerIdentity == 1 {
+	if s.RootsPerIdentity == 1 && !s.IsUneven {
 		offset := plan.Seed.Derive("first segment", correct.Epoch).NewRandom().IntN(s.Segments)
 		plan.ChooseSegment = func(index int) int {
-			return (offset + index*s.Segments/min(s.Identities, s.Segments)) % s.Segments
+			return (offset + index*s.Segments/min(identityCount, s.Segments)) % s.Segments
 		}
 	}
 	return plan
@@ -46,9 +68,11 @@ func (r *round) signDecoys() []*adversary.Attacker {
 
 // prepareAttack signs, bonds and connects everything before the attack, so that none of it is timed.
 func (r *round) prepareAttack(ctx context.Context) (err error) {
-	for _, correct := range r.claims[r.UndisputedEpochs:][:r.AttackedEpochs] {
-		r.flood = append(r.flood, r.planFlood(correct).SignAttackers(r.cluster.Domain)...)
+	for index, identityCount := range r.listIdentityCounts() {
+		plan := r.planFlood(r.claims[r.UndisputedEpochs+index], identityCount)
+		r.floodsByEpoch = append(r.floodsByEpoch, plan.SignAttackers(r.cluster.Domain))
 	}
+	r.flood = slices.Concat(r.floodsByEpoch...)
 	r.decoys = r.signDecoys()
 	if r.UnbondedProof {
 		r.proofTargets = adversary.Plan{

@@ -62,7 +62,7 @@ func timeFlood(ctx context.Context, s Scenario) (time.Duration, error) {
 	if err := scratch.SealSyntheticEpochs(ctx, &chain, s.Depth); err != nil {
 		return 0, err
 	}
-	attackers := s.planFlood(chain.Claims[0]).SignAttackers(scratch.Domain)
+	attackers := s.planFlood(chain.Claims[0], s.Identities).SignAttackers(scratch.Domain)
 	identities := adversary.ListIdentities(attackers)
 	if err := scratch.BondIdentities(ctx, identities...); err != nil {
 		return 0, err

@@ -56,6 +56,8 @@ type Scenario struct {
 	Depth, Rounds int
 	// AttackedEpochs of 0 is 1. Run raises Depth to it.
 	AttackedEpochs int
+	// IsUneven makes Identities the mean of the attacked epochs, and the segment of each fault random.
+	IsUneven bool
 	// UndisputedEpochs precede the attacked ones, and count toward Depth.
 	UndisputedEpochs int
 	// AttacksPending selects the oldest unresolved epochs of Deployment instead of its next ones.

@@ -26,6 +26,8 @@ type round struct {
 	sealTime, deadline, lastDeadline, floodTime time.Time
 
 	flood, decoys, descendants []*adversary.Attacker
+	// floodsByEpoch divides flood by the attacked epoch.
+	floodsByEpoch [][]*adversary.Attacker
 	// proofTargets is empty, or holds the identity that the unbonded sender convicts.
 	proofTargets []*adversary.Attacker
 	connections  cluster.Connections

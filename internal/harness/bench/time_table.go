@@ -65,6 +65,8 @@ func (r *round) reportTimeTable(ctx context.Context) {
 		}
 		input.PathStartTime, input.WindowEndTime = input.StartTime, r.lastDeadline
 	}
+	lastRootTime := slices.MaxFunc(input.RootTimes, time.Time.Compare)
+	fleet.Shortfalls = timetable.ListShortfalls(input.Histories, input.StartTime, lastRootTime)
 	input.Floor = r.computeFloor(fleet, input.ZeroTime.Sub(input.StartTime))
 	table := timetable.Build(input)
 	r.report.TimeTable = table
@@ -97,7 +99,7 @@ func (r *round) computeFloor(fleet timetable.Fleet, lead time.Duration) timetabl
 		return timetable.Floor{Basis: "not computed for this scenario"}
 	}
 	var faults [][][]int
-	for attackers := range slices.Chunk(r.flood, r.Identities) {
+	for _, attackers := range r.floodsByEpoch {
 		var segments [][]int
 		for _, attacker := range attackers {
 			var accepted []int

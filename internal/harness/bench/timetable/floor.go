@@ -21,6 +21,8 @@ const (
 type Fleet struct {
 	Model                       cost.Model
 	SlotCount, BlocksPerSegment int
+	// Shortfalls count only toward the floor of a dispute.
+	Shortfalls []Shortfall
 }
 
 // Floor is the least delay that the cost model permits. It counts no transfer of data and no time of the arbiter.
@@ -47,15 +49,27 @@ func (f Fleet) ComputeDisputeFloor(faults [][][]int, lead time.Duration) Floor {
 		return Floor{Basis: "no attacker needs a proof"}
 	}
 	cpuTime := time.Duration(proofCount) * f.Model.Total
-	byWork := cpuTime / time.Duration(f.SlotCount)
+	byWork, supply := f.computeWorkTime(cpuTime), fmt.Sprintf("%d slots", f.SlotCount)
+	if missing := sumShortfalls(f.Shortfalls, byWork); missing > 0 {
+		supply += fmt.Sprintf(", of which %.0f were absent on average", divideDurations(missing, byWork))
+	}
 	leafCount := (f.SlotCount + proofCount - 1) / proofCount
 	bySchedule := f.computeShortestProof(leafCount, 0)
 	return Floor{
 		Delay: max(0, max(byWork, bySchedule)-lead), CPUTime: cpuTime,
-		Basis: fmt.Sprintf("the larger of %s (%d x %s / %d slots, for %s proofs that convict all) and %s "+
+		Basis: fmt.Sprintf("the larger of %s (%d x %s / %s, for %s proofs that convict all) and %s "+
 			"(the shortest proof on %d of the slots), minus the attack's lead of %s", roundDuration(byWork), proofCount,
-			f.Model.Total, f.SlotCount, qualifier, roundDuration(bySchedule), leafCount, roundDuration(lead)),
+			f.Model.Total, supply, qualifier, roundDuration(bySchedule), leafCount, roundDuration(lead)),
 	}
+}
+
+// computeWorkTime returns the time after which the slots that were present cover cpuTime.
+func (f Fleet) computeWorkTime(cpuTime time.Duration) time.Duration {
+	slotCount := time.Duration(f.SlotCount)
+	longest := (cpuTime + sumShortfalls(f.Shortfalls, math.MaxInt64)) / slotCount
+	return time.Duration(sort.Search(int(longest), func(elapsed int) bool {
+		return slotCount*time.Duration(elapsed)-sumShortfalls(f.Shortfalls, time.Duration(elapsed)) >= cpuTime
+	}))
 }
 
 // ComputeValidityFloor returns the floor, from the seal, of proving segmentCount segments while one block arrives in

@@ -75,8 +75,8 @@ type Phase struct {
 	ComputeMs  Quantiles `json:"computeMs"`
 }
 
-// SlotShares divides the time of all slots, in percent. WaitingForCore is the part of a task's computation in which
-// its thread did not run. A lost machine's unfinished tasks have no record, so its slots count as idle.
+// SlotShares divides the time of the slots that were present, in percent. WaitingForCore is the part of a task's
+// computation in which its thread did not run. A lost machine's unfinished tasks have no record, so they count as idle.
 type SlotShares struct {
 	Computing      float64 `json:"computing"`
 	WaitingForCore float64 `json:"waitingForCore"`
@@ -151,7 +151,7 @@ func Build(input Input) *Table {
 	table.CPU = divideCPUTime(records, totalCPUTime, lastRootTime)
 	table.CPU.Floor = toSeconds(input.Floor.CPUTime)
 	if len(records) > 0 {
-		table.Slots = divideSlotTime(records, CountSlots(input.Histories), input.StartTime, endTime)
+		table.Slots = divideSlotTime(records, input.Histories, input.StartTime, endTime)
 	}
 	return table
 }
@@ -249,7 +249,7 @@ func divideCPUTime(records []tasklog.Record, total time.Duration, lastRootTime t
 	}
 }
 
-func divideSlotTime(records []tasklog.Record, slotCount int, start, end time.Time) SlotShares {
+func divideSlotTime(records []tasklog.Record, histories []History, start, end time.Time) SlotShares {
 	var sum taskTimes
 	for _, record := range records {
 		times := divideTaskTime(record, start, end)
@@ -257,7 +257,8 @@ func divideSlotTime(records []tasklog.Record, slotCount int, start, end time.Tim
 		sum.waitingForCore += times.waitingForCore
 		sum.waitingForData += times.waitingForData
 	}
-	total := time.Duration(slotCount) * end.Sub(start)
+	total := time.Duration(CountSlots(histories))*end.Sub(start) -
+		sumShortfalls(ListShortfalls(histories, start, end), end.Sub(start))
 	toPercent := func(part time.Duration) float64 { return roundToHundredths(100 * divideDurations(part, total)) }
 	return SlotShares{
 		Computing: toPercent(sum.computing), WaitingForCore: toPercent(sum.waitingForCore),

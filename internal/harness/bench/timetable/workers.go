@@ -1,7 +1,6 @@
 package timetable
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -71,30 +70,6 @@ func RemoveEarlierWorkers(histories []History, start time.Time) []History {
 	return slices.DeleteFunc(histories, func(h History) bool {
 		return h.IsWorker && (len(h.Samples) == 0 || h.Samples[len(h.Samples)-1].Time.Before(start))
 	})
-}
-
-// CountSlots returns the slots of all executors, plus the most that the workers have had at one time.
-func CountSlots(histories []History) (count int) {
-	type change struct {
-		time      time.Time
-		slotCount int
-	}
-	var changes []change
-	for _, history := range histories {
-		if !history.IsWorker {
-			count += history.SlotCount
-		} else if samples := history.Samples; len(samples) > 0 {
-			changes = append(changes, change{samples[0].Time, history.SlotCount},
-				change{samples[len(samples)-1].Time, -history.SlotCount})
-		}
-	}
-	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(a.time.Compare(b.time), b.slotCount-a.slotCount) })
-	current, peak := 0, 0
-	for _, c := range changes {
-		current += c.slotCount
-		peak = max(peak, current)
-	}
-	return count + peak
 }
 
 // GetFirstTaskTime returns the earliest start of the history's records, of which it must have one.
