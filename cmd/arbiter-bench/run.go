@@ -25,7 +25,7 @@ const derivedDefault = "derived from the attack"
 var localFlagNames = []string{
 	"replicas", "segments", "window", "vanguards", "fallback-window", "replica-processors", "replica-rtt", "tls",
 	"full-size", "depth", "rounds", "no-proposer", "kill-leader", "restart-agents", "chain",
-	"validity", "hosts", "host-cores", "epoch-interval", "lose-host", "lost-host", "host-loss-delay",
+	"hosts", "host-cores", "lose-host", "lost-host", "host-loss-delay",
 	"blocks-per-epoch", "live-blocks", "chain-cache", "executors", "provers", "rollup-nodes", "late-prover",
 	"workers", "worker-slots", "sleeping-workers", "lying-workers", "late-workers", "slow-workers", "churn-percent",
 	"kill-scheduler", "kill-prover", "withdrawals",
@@ -143,7 +143,7 @@ func newDeploymentFlags(s *bench.Scenario) []cli.Flag {
 		newCountFlag("host-cores", &s.HostCores, 0, "CPUs to which taskset confines each of --hosts; 0 is all"),
 		&cli.DurationFlag{
 			Name: "epoch-interval", Value: 10 * time.Second, Destination: &s.EpochInterval,
-			Usage: "time in which several --hosts produce an epoch",
+			Usage: "time in which several --hosts, or --deployment, produce an epoch",
 		},
 		newCountFlag("live-blocks", &s.LiveBlocks, 0,
 			"last blocks that several --hosts produce themselves, after one node has produced the others; 0 is all"),

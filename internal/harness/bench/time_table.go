@@ -90,7 +90,7 @@ func (r *round) computeFloor(fleet timetable.Fleet, lead time.Duration) timetabl
 	switch {
 	case fleet.SlotCount == 0:
 		return timetable.Floor{Basis: "not computed, because no executor reports its slots"}
-	case r.ProvesValidity && r.Hosts > 1:
+	case r.ProvesValidity && (r.Hosts > 1 || r.isRemote()):
 		blockInterval := r.EpochInterval / time.Duration(r.cluster.Domain.BlocksPerEpoch)
 		return fleet.ComputeValidityFloor(r.EpochCount*r.Segments, blockInterval)
 	case r.ProvesValidity && r.hasLateProver() && r.Identities == 0:
