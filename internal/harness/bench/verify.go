@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"arbiter/client"
@@ -75,12 +76,17 @@ func (r *runner) isService(address protocol.Address) bool {
 func (r *runner) verifySubmissions(ctx context.Context) error {
 	unlisted := r.recorder.acknowledged
 	wrongBackers := map[protocol.Address]bool{}
-	for result, err := range client.IterateItems(ctx, r.custodian.GetSubmissions, r.initial.SubmissionCount+1) {
+	// An earlier run with the same seed has sent some of them, and a retry gets the first result.
+	firstSequence := slices.Min(append(slices.Collect(maps.Values(unlisted)), r.initial.SubmissionCount+1))
+	for result, err := range client.IterateItems(ctx, r.custodian.GetSubmissions, firstSequence) {
 		if err != nil {
 			return err
 		}
 		if unlisted[result.ID] == result.Sequence {
 			delete(unlisted, result.ID)
+		}
+		if result.Sequence <= r.initial.SubmissionCount {
+			continue
 		}
 		isByOperator := r.isRemote() && (result.Kind == protocol.KindGovernance || result.Kind == protocol.KindInternal)
 		if !r.recorder.senders[result.Sender] && !r.isService(result.Sender) && !isByOperator {
