@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -16,7 +17,7 @@ func newBackupCommand() *cli.Command {
 		Usage: "save the state of a running cluster to a file",
 		Flags: append(newAdminFlags(),
 			&cli.StringFlag{
-				Name: "output", Usage: "`FILE` that the complete, verified backup replaces",
+				Name: "output", Usage: "`FILE` that the verified backup replaces, or - for the standard output",
 				Required: true, TakesFile: true,
 			},
 			&cli.DurationFlag{Name: "timeout", Usage: "time limit for the command", Value: 30 * time.Minute},
@@ -27,6 +28,13 @@ func newBackupCommand() *cli.Command {
 			defer cancel()
 			admin, err := loadAdmin(command)
 			if err != nil {
+				return err
+			}
+			if command.String("output") == "-" {
+				if command.Bool("json") {
+					return errors.New("--json does not apply to --output -, which prints only the backup")
+				}
+				_, err := backup.Stream(ctx, admin, command.Root().Writer)
 				return err
 			}
 			info, err := backup.Save(ctx, admin, command.String("output"))

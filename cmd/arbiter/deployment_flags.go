@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/node/archive"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/cliutil"
 )
@@ -74,6 +75,10 @@ func newDeploymentFlags(options *deployment.Options) []cli.Flag {
 		newIntFlag("accounts", "`COUNT` of the rollup's accounts", &rollup.Chain.Accounts),
 		newIntFlag("tx-per-block", "`COUNT` of generated transfers per L2 block", &rollup.Chain.TransfersPerBlock),
 		newUintFlag("seed", "`SEED` of the generated traffic; keys are always random", &rollup.Chain.Seed),
+		&cli.StringFlag{
+			Name: "archive-url", Usage: "file:// or s3:// `URL` to which the voters copy their log continuously",
+			Destination: &options.Node.ArchiveURL, Validator: archive.CheckURL,
+		},
 		cliutil.NewTextFlag("hold",
 			"`DURATION` for which the bridge holds a withdrawal after its root", &options.Bridge.Hold),
 	)

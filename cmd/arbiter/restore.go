@@ -11,6 +11,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/node/archive"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/backup"
 	"arbiter/internal/ops/governance"
@@ -27,8 +28,13 @@ func newRestoreCommand() *cli.Command {
 		Flags: []cli.Flag{
 			&cli.StringFlag{Name: "genesis", Usage: "genesis `FILE`", Required: true, TakesFile: true},
 			&cli.StringFlag{
-				Name: "source", Usage: "`PATH` of a backup, or of a stopped replica's data directory",
-				Required: true, TakesFile: true,
+				Name: "source", Required: true, TakesFile: true,
+				Usage: "`URL` of an archive, or path of a backup or of a stopped replica's data directory",
+			},
+			&cli.StringFlag{Name: "cluster-id", Usage: "`ID` of the cluster to restore, if the archive has several"},
+			&cli.Uint64Flag{
+				Name: "until-index", HideDefault: true,
+				Usage: "`INDEX` of the last log entry to take from the archive, which accepts the loss of later ones",
 			},
 			&cli.StringFlag{
 				Name: "output", Usage: "new `DIR` for one data directory per replica", Required: true, TakesFile: true,
@@ -100,7 +106,7 @@ func newRestoreCommand() *cli.Command {
 					return fmt.Errorf("read the roots on L1: %w", err)
 				}
 			}
-			report, err := backup.Restore(options)
+			report, err := backup.Restore(ctx, options)
 			if err != nil {
 				return err
 			}
@@ -118,6 +124,15 @@ func loadRestoreOptions(command *cli.Command) (options backup.RestoreOptions, er
 	options.HasNeverStarted = command.Bool("never-started")
 	options.CommittedOnly = command.Bool("committed-only")
 	options.TrustsUnlinkedRoots = command.Bool("trust-unlinked-roots")
+	options.UntilIndex = command.Uint64("until-index")
+	if command.IsSet("until-index") && options.UntilIndex == 0 {
+		return options, errors.New("--until-index is 0, expected at least 1")
+	}
+	if command.IsSet("cluster-id") {
+		if err := options.ClusterID.UnmarshalText([]byte(command.String("cluster-id"))); err != nil {
+			return options, fmt.Errorf("--cluster-id: %w", err)
+		}
+	}
 	if command.IsSet("bridge") == command.Bool("no-bridge") {
 		return options, errors.New("exactly one of --bridge and --no-bridge is required: " +
 			"without the bridge's record, a restore can pay a bond twice")
@@ -182,8 +197,12 @@ func loadRestoreFiles(command *cli.Command, options *backup.RestoreOptions) (err
 
 func addRestoreRows(table *cliutil.Table, report *backup.RestoreReport, outputPath string) {
 	source, restored := &report.Source, &report.Restored
+	if report.Archive != nil {
+		addArchiveRows(table, report.Archive)
+	}
 	table.AddRow("", "SOURCE", "RESTORED")
 	table.AddRow("resolved epoch", source.ResolvedEpoch, restored.ResolvedEpoch)
+	table.AddRow("submissions", source.SubmissionCount, restored.SubmissionCount)
 	table.AddRow("pending claims", source.PendingClaimCount, restored.PendingClaimCount)
 	table.AddRow("deposits", source.DepositCount, restored.DepositCount)
 	table.AddRow("eliminations", source.Ledger.EliminatedCount, restored.Ledger.EliminatedCount)
@@ -202,6 +221,21 @@ func addRestoreRows(table *cliutil.Table, report *backup.RestoreReport, outputPa
 	for _, member := range report.Members {
 		table.AddRow(member.Name, member.Address, filepath.Join(outputPath, member.Name))
 	}
+}
+
+func addArchiveRows(table *cliutil.Table, report *archive.Report) {
+	table.AddRow("archived cluster", report.ClusterID)
+	table.AddRow("snapshot at entry", report.SnapshotIndex)
+	table.AddRow("last entry", fmt.Sprintf("%d of term %d", report.Last.Index, report.Last.Term))
+	table.AddRow("archived at", report.LastWrittenAt.Format("2006-01-02 15:04:05.000 MST"))
+	table.AddRow("state hash", report.Last.StateHash)
+	if report.OmittedEntryCount > 0 {
+		table.AddRow("omitted entries", report.OmittedEntryCount)
+	}
+	for _, key := range report.DamagedObjects {
+		table.AddRow("damaged, not needed", key)
+	}
+	table.AddRow()
 }
 
 // addRestoreNotes lists what the operator must check, because the inputs may not show it.

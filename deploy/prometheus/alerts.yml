@@ -151,6 +151,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of replica {{ $labels.instance }} is full."
+      - alert: ArbiterArchiveBehind
+        expr: arbiter_archive_age_seconds > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Voter {{ $labels.instance }} has committed entries that it cannot confirm to be in the archive."
+      - alert: ArbiterArchiveSnapshotOld
+        expr: arbiter_archive_snapshot_age_seconds > 26 * 3600
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Voter {{ $labels.instance }} has seen no new snapshot in the archive for over a day."
+      - alert: ArbiterNoArchive
+        expr: absent(arbiter_archive_age_seconds) and on () arbiter_replica_voters
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No voter has an archive_url, so the loss of most disks loses everything since the last backup."
       - alert: ArbiterFrequentElections
         expr: increase(arbiter_replica_leader_changes_total[10m]) > 3
         labels: {severity: warning}

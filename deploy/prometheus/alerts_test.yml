@@ -368,6 +368,40 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'arbiter_archive_age_seconds{instance="a"}', values: 0.4x9 30+30x20}
+    alert_rule_test:
+      - {alertname: ArbiterArchiveBehind, eval_time: 4m}
+      - alertname: ArbiterArchiveBehind
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Voter a has committed entries that it cannot confirm to be in the archive."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_archive_snapshot_age_seconds{instance="a"}', values: 3600x9 100000x20}
+    alert_rule_test:
+      - {alertname: ArbiterArchiveSnapshotOld, eval_time: 4m}
+      - alertname: ArbiterArchiveSnapshotOld
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Voter a has seen no new snapshot in the archive for over a day."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_replica_voters', values: 3x40}
+      - {series: 'arbiter_archive_age_seconds', values: 0x9 stale}
+    alert_rule_test:
+      - {alertname: ArbiterNoArchive, eval_time: 4m}
+      - alertname: ArbiterNoArchive
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No voter has an archive_url, so the loss of most disks loses everything since the last backup."}
+
+  - interval: 30s
+    input_series:
       - {series: 'arbiter_replica_disk_full{instance="a"}', values: 0x9 1x20}
     alert_rule_test:
       - {alertname: ArbiterDiskFull, eval_time: 4m}

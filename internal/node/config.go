@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"arbiter/internal/node/api"
+	"arbiter/internal/node/archive"
 	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/platform/config"
@@ -20,20 +21,22 @@ import (
 
 // Config is the configuration file of `arbiter node`.
 type Config struct {
-	Name                string             `toml:"name" comment:"Name of this replica in the membership and in its certificate."`
-	Genesis             config.Path        `toml:"genesis" comment:"Genesis file of the deployment."`
-	DataDir             config.Path        `toml:"data_dir" comment:"Raft log and state. A replica with an empty directory catches up from its peers."`
-	FencePath           config.Path        `toml:"fence_path,omitempty" comment:"File outside data_dir that names the clusters which a restore has replaced. By default it is beside the keystore, or beside tls.key if the key has a url."`
-	RPCListen           string             `toml:"rpc_listen" comment:"host:port of the public API and the dashboard."`
-	PrivateListen       string             `toml:"private_listen,omitempty" comment:"host:port of the same API for your own services, without TLS. Keep it unreachable for the public."`
-	MaxConnections      int                `toml:"max_connections" comment:"Connections that the public API keeps open."`
-	PublicBandwidthMbps int                `toml:"public_bandwidth_mbps" comment:"Mbit/s that clients may use in each direction. Keep it below half of a link that Raft shares."`
-	PeerListen          string             `toml:"peer_listen" comment:"host:port for other replicas and for operators, with mutual TLS."`
-	ElectionTimeout     config.Duration    `toml:"election_timeout" comment:"Silence after which a leader is replaced. Keep it above six round trips, and equal on all replicas."`
-	AbsentVoters        []string           `toml:"absent_voters,omitempty" comment:"Voters that have never been started, and for which the first start of a new cluster does not wait."`
-	Governors           []protocol.Address `toml:"governors,omitempty" comment:"First governors of a deployment that has none. They are appointed once every replica names the same ones."`
-	GovernorThreshold   uint64             `toml:"governor_threshold,omitempty" comment:"Signatures that a change needs from those governors."`
-	L1URL               string             `toml:"l1_url" comment:"JSON-RPC API of this replica's own L1 node. Required if the genesis has a vault."`
+	Name                    string             `toml:"name" comment:"Name of this replica in the membership and in its certificate."`
+	Genesis                 config.Path        `toml:"genesis" comment:"Genesis file of the deployment."`
+	DataDir                 config.Path        `toml:"data_dir" comment:"Raft log and state. A replica with an empty directory catches up from its peers."`
+	FencePath               config.Path        `toml:"fence_path,omitempty" comment:"File outside data_dir that names the clusters which a restore has replaced. By default it is beside the keystore, or beside tls.key if the key has a url."`
+	RPCListen               string             `toml:"rpc_listen" comment:"host:port of the public API and the dashboard."`
+	PrivateListen           string             `toml:"private_listen,omitempty" comment:"host:port of the same API for your own services, without TLS. Keep it unreachable for the public."`
+	MaxConnections          int                `toml:"max_connections" comment:"Connections that the public API keeps open."`
+	PublicBandwidthMbps     int                `toml:"public_bandwidth_mbps" comment:"Mbit/s that clients may use in each direction. Keep it below half of a link that Raft shares."`
+	PeerListen              string             `toml:"peer_listen" comment:"host:port for other replicas and for operators, with mutual TLS."`
+	ElectionTimeout         config.Duration    `toml:"election_timeout" comment:"Silence after which a leader is replaced. Keep it above six round trips, and equal on all replicas."`
+	AbsentVoters            []string           `toml:"absent_voters,omitempty" comment:"Voters that have never been started, and for which the first start of a new cluster does not wait."`
+	Governors               []protocol.Address `toml:"governors,omitempty" comment:"First governors of a deployment that has none. They are appointed once every replica names the same ones."`
+	GovernorThreshold       uint64             `toml:"governor_threshold,omitempty" comment:"Signatures that a change needs from those governors."`
+	L1URL                   string             `toml:"l1_url" comment:"JSON-RPC API of this replica's own L1 node. Required if the genesis has a vault."`
+	ArchiveURL              string             `toml:"archive_url,omitempty" comment:"file:// or s3:// URL to which a voter copies the committed log and snapshots. Keep it equal on all voters."`
+	ArchiveSnapshotInterval config.Duration    `toml:"archive_snapshot_interval,omitzero" comment:"Longest time between two snapshots in the archive, of which three are kept. The default is 1h."`
 	RootCheckConfig
 	Portal           protocol.Address `toml:"portal,omitzero" comment:"The L1 portal to report on, if the genesis has no vault."`
 	MinPortalBalance config.Amount    `toml:"min_portal_balance,omitzero" comment:"Balance at or below which the L1 portal counts as underfunded."`
@@ -119,6 +122,15 @@ func (c *Config) Validate() error {
 		c.TLS.Validate("tls"),
 		c.Dashboard.Validate(),
 		c.validateRootCheck(),
+	}
+	if c.ArchiveURL != "" {
+		if err := archive.CheckURL(c.ArchiveURL); err != nil {
+			failures = append(failures, fmt.Errorf("archive_url: %w", err))
+		}
+	}
+	if c.ArchiveSnapshotInterval != 0 {
+		failures = append(failures, config.CheckRange("archive_snapshot_interval", c.ArchiveSnapshotInterval,
+			config.Duration(time.Second), config.Duration(24*time.Hour)))
 	}
 	if c.PrivateListen != "" {
 		failures = append(failures, config.CheckAddress("private_listen", c.PrivateListen))

@@ -98,7 +98,8 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	runtime.Logger.Info("listening", "name", c.Name, "rpc", rpcListener.Addr(), "peer", peerListener.Addr())
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return member.Run(ctx, peerListener) })
+	replicaContext := c.startArchive(ctx, member, runtime)
+	group.Go(func() error { return member.Run(replicaContext, peerListener) })
 	group.Go(func() error {
 		waitForStartup(ctx, member)
 		return c.serveAPIs(ctx, rpcListener, apiOptions)

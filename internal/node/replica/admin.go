@@ -7,7 +7,6 @@ import (
 	"arbiter/internal/node/consensus"
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/replica/adminpb"
-	"arbiter/internal/node/storage/record"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
@@ -80,17 +79,9 @@ func (s adminServer) DownloadBackup(_ *adminpb.DownloadBackupRequest, stream adm
 	if err != nil {
 		return err
 	}
-	request := peerapi.SnapshotRequest{NeedsCommit: true}
 	// A byte stream's messages have the encoding of BackupChunk.
 	output := transport.NewByteStream(stream)
-	// The certificate is read first, so that the snapshot has its root. It follows the snapshot as one record.
-	certificate := s.replica.roots.GetLastCertificate()
-	if err := current.ExportSnapshot(stream.Context(), request, output); err != nil || certificate.Epoch == 0 {
-		return err
-	}
-	encoded, _ := json.Marshal(certificate) // No field has an encoding that can fail.
-	_, err = output.Write(record.Append(nil, encoded))
-	return err
+	return s.replica.exportBackup(stream.Context(), current, peerapi.SnapshotRequest{NeedsCommit: true}, output)
 }
 
 // editMembers runs an operation on up-to-date state, and answers with the resulting membership.

@@ -1,10 +1,7 @@
 package storage
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"hash"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -33,9 +30,7 @@ type State struct {
 
 	// entryData is the extent of the data of the entry that is being applied.
 	entryData raftlog.Extent
-	// hasher computes the entry's state hash, and hashInput is the reused buffer for one write.
-	hasher    hash.Hash
-	hashInput []byte
+	hasher    StateHasher
 	// bodyKeys lists the keys that refer to entryData.
 	bodyKeys codec.Codec
 }
@@ -75,15 +70,14 @@ func (s *State) ApplyEntry(index uint64, data []byte, apply func()) Position {
 	entryData, term, err := s.log.LocateData(index)
 	Abort(err)
 	s.entryData = entryData
-	s.hasher = sha256.New()
-	s.hasher.Write(s.position.StateHash[:])
+	s.hasher.Start(s.position.StateHash)
 	s.bodyKeys = codec.NewEncoder(s.bodyKeys.Encoded()[:0])
 	apply()
 	if keys := s.bodyKeys.Encoded(); len(keys) > 0 {
 		Abort(s.batch.Set(newBodiesKey(entryData.Segment, index), keys, nil))
 	}
-	s.writtenSize += len(data)
-	s.position = Position{Index: index, Term: term, StateHash: protocol.Hash(s.hasher.Sum(nil))}
+	s.writtenSize += len(data) + s.hasher.hashedSize
+	s.position = Position{Index: index, Term: term, StateHash: s.hasher.Sum()}
 	return s.position
 }
 
@@ -91,16 +85,9 @@ func newBodiesKey(segment, index uint64) []byte {
 	return append([]byte{prefixBodies}, record.EncodeIntegers(segment, index)...)
 }
 
-func (s *State) hashWrite(operation byte, key, value []byte) {
-	input := append(binary.AppendUvarint(append(s.hashInput[:0], operation), uint64(len(key))), key...)
-	s.hashInput = append(binary.AppendUvarint(input, uint64(len(value))), value...)
-	s.hasher.Write(s.hashInput)
-	s.writtenSize += len(s.hashInput)
-}
-
 // Set implements tournament.Store.
 func (s *State) Set(key, value []byte) {
-	s.hashWrite('s', key, value)
+	s.hasher.AddSet(key, value)
 	setTagged(s.batch, key, tagInline, value)
 }
 
@@ -111,17 +98,15 @@ func (s *State) SetBodyAt(key, encoded []byte, offset int) {
 		return
 	}
 	start := s.entryData.Offset + uint64(offset)
-	checksum := uint64(record.ComputeChecksum(encoded))
+	checksum := s.hasher.AddBody(key, encoded)
 	reference := record.EncodeIntegers(s.entryData.Segment, start, uint64(len(encoded)), checksum)
-	// The segment and the offset differ between replicas.
-	s.hashWrite('b', key, reference[2*8:])
 	setTagged(s.batch, key, tagReference, reference)
 	s.bodyKeys.Elements(&key, 1)
 }
 
 // Delete implements tournament.Store.
 func (s *State) Delete(key []byte) {
-	s.hashWrite('d', key, nil)
+	s.hasher.AddDelete(key)
 	s.deleteCount++
 	Abort(s.batch.Delete(toStateKey(key), nil))
 }
@@ -131,7 +116,7 @@ func (s *State) Cluster() []byte { return s.getStored(clusterKey) }
 
 // SetCluster replaces the replica's own replicated record.
 func (s *State) SetCluster(record []byte) {
-	s.hashWrite('c', nil, record)
+	s.hasher.AddCluster(record)
 	Abort(s.batch.Set(clusterKey, record, nil))
 }
 

@@ -3,6 +3,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,10 +32,7 @@ type Info struct {
 func Save(ctx context.Context, admin replica.Admin, path string) (info Info, err error) {
 	err = admin.Backup(ctx, func(stream io.Reader) error {
 		return atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error {
-			info = Info{}
-			snapshot, _, err := readSnapshot(io.TeeReader(stream, file), func(_, _ []byte) { info.KeyCount++ })
-			info.GenesisHash = snapshot.GenesisHash
-			info.Position = snapshot.Position
+			info, err = copyBackup(file, stream)
 			return err
 		})
 	})
@@ -42,6 +40,30 @@ func Save(ctx context.Context, admin replica.Admin, path string) (info Info, err
 		return Info{}, fmt.Errorf("save a backup to %s: %w", path, err)
 	}
 	return info, nil
+}
+
+// Stream is Save for an output that can't be replaced. After an error, output holds an incomplete backup or nothing.
+func Stream(ctx context.Context, admin replica.Admin, output io.Writer) (info Info, err error) {
+	var copyErr error
+	err = admin.Backup(ctx, func(stream io.Reader) error {
+		buffered := bufio.NewReader(stream)
+		// Another replica can take over only before the first byte.
+		if _, err := buffered.Peek(1); err != nil {
+			return err
+		}
+		info, copyErr = copyBackup(output, buffered)
+		return nil
+	})
+	if err = cmp.Or(err, copyErr); err != nil {
+		return Info{}, fmt.Errorf("write a backup: %w", err)
+	}
+	return info, nil
+}
+
+func copyBackup(output io.Writer, stream io.Reader) (info Info, err error) {
+	snapshot, _, err := readSnapshot(io.TeeReader(stream, output), func(_, _ []byte) { info.KeyCount++ })
+	info.GenesisHash, info.Position = snapshot.GenesisHash, snapshot.Position
+	return info, err
 }
 
 // readSnapshot passes each pair to visit. It fails unless the snapshot is complete and passes its checksums.

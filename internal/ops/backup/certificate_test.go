@@ -19,7 +19,7 @@ func (f *fixture) restoreTrustedHistory(
 ) config.TrustedHistory {
 	options := f.newOptions(source)
 	options.OutputPath, options.Signers = filepath.Join(t.TempDir(), "restored"), signers
-	report, err := backup.Restore(options)
+	report, err := backup.Restore(t.Context(), options)
 	require.NoError(t, err)
 	directory := filepath.Join(options.OutputPath, report.Members[0].Name)
 	trusted, err := config.LoadTrustedHistory(directory, f.domain.GenesisHash)

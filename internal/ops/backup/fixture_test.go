@@ -215,7 +215,7 @@ func (f *fixture) newOptions(source string) backup.RestoreOptions {
 }
 
 func (f *fixture) restoreAndStart(t *testing.T, options backup.RestoreOptions) *host {
-	_, err := backup.Restore(options)
+	_, err := backup.Restore(t.Context(), options)
 	require.NoError(t, err)
 	return startHost(t, f.domain, filepath.Join(options.OutputPath, replicaName))
 }

@@ -28,8 +28,9 @@ const replicaName = "node-1"
 // host is a running one-member cluster.
 type host struct {
 	*client.Client
-	admin replica.Admin
-	stop  func()
+	admin   replica.Admin
+	replica *replica.Replica
+	stop    func()
 }
 
 func issueIdentity(t *testing.T, authority *pki.Authority, name string, role pki.Role) *pki.Identity {
@@ -83,7 +84,7 @@ func startHost(t *testing.T, domain *protocol.Domain, dataDir string) *host {
 			Addresses: []string{listener.Addr().String()},
 			TLS:       operator.NewClientConfig(pki.RoleReplica, ""),
 		},
-		stop: stop,
+		replica: member, stop: stop,
 	}
 }
 

@@ -34,7 +34,7 @@ func newGenesisOptions(t *testing.T) (*protocoltest.Deployment, backup.RestoreOp
 
 func runRestore(t *testing.T, options backup.RestoreOptions) (backup.RestoreReport, error) {
 	options.OutputPath = filepath.Join(t.TempDir(), "restored")
-	return backup.Restore(options)
+	return backup.Restore(t.Context(), options)
 }
 
 func requireRestore(t *testing.T, options backup.RestoreOptions) backup.RestoreReport {

@@ -33,7 +33,7 @@ func TestRestoreTakesTheLongestListsOfSeveralRecords(t *testing.T) {
 
 	options.OutputPath = f.getPath("conflict")
 	options.Records[0].Releases = []protocol.ReleaseRecord{{Number: 1}}
-	_, err := backup.Restore(options)
+	_, err := backup.Restore(t.Context(), options)
 	require.ErrorIs(t, err, backup.ErrConflict)
 }
 
@@ -42,11 +42,11 @@ func TestRestoreWithoutABridgePausesAndTakesSignedActions(t *testing.T) {
 	history := f.newStaleOptions(t).Records[0].Governance
 	options := f.newOptions(staleBackup)
 	options.Actions = []protocol.Governance{history[1].Governance}
-	_, err := backup.Restore(options)
+	_, err := backup.Restore(t.Context(), options)
 	require.ErrorContains(t, err, "has number 2, expected 1")
 
 	options.Actions = append(options.Actions, history[0].Governance)
-	report, err := backup.Restore(options)
+	report, err := backup.Restore(t.Context(), options)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, report.Restored.GovernanceCount)
 	require.False(t, report.Source.Bridge.Paused)
@@ -57,7 +57,7 @@ func TestSourceOfRuleVersion3RequiresLinkedRoots(t *testing.T) {
 	f := copyFixture(t, firstFixture)
 	upgrade := f.newOptions(staleBackup)
 	upgrade.Records = []protocol.BridgeRecord{{GenesisHash: f.domain.GenesisHash, RuleVersion: protocol.RuleVersion3}}
-	_, err := backup.Restore(upgrade)
+	_, err := backup.Restore(t.Context(), upgrade)
 	require.NoError(t, err)
 
 	options := f.newStaleOptions(t)
@@ -140,13 +140,13 @@ func TestRestoreAcceptsAReleaseWithAnotherNonce(t *testing.T) {
 		imported.Releases[index].Nonce++
 	}
 	options.Records = append(options.Records, imported)
-	report, err := backup.Restore(options)
+	report, err := backup.Restore(t.Context(), options)
 	require.NoError(t, err)
 
 	options.SourcePath = filepath.Join(options.OutputPath, report.Members[0].Name)
 	options.OutputPath = f.getPath("second")
 	options.Records = []protocol.BridgeRecord{imported}
-	report, err = backup.Restore(options)
+	report, err = backup.Restore(t.Context(), options)
 	require.NoError(t, err)
 	require.EqualValues(t, len(imported.Releases), report.Source.ReleaseCount)
 }

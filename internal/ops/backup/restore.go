@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"arbiter/internal/node/archive"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/ops/deployment"
@@ -27,8 +29,11 @@ type NoticeStatus = tournament.NoticeStatus
 // RestoreOptions are the inputs of Restore.
 type RestoreOptions struct {
 	Domain *protocol.Domain
-	// SourcePath is a backup file, or the data directory of a stopped replica.
+	// SourcePath is the URL of an archive, a backup file, or the data directory of a stopped replica.
 	SourcePath string
+	// ClusterID and UntilIndex are those of archive.ReadOptions.
+	ClusterID  protocol.Hash
+	UntilIndex uint64
 	// CommittedOnly skips the last second of a data directory's log. That second usually holds acknowledged
 	// submissions, but conflicts with the records if a majority has replaced it.
 	CommittedOnly bool
@@ -65,6 +70,8 @@ type RestoreOptions struct {
 type RestoreReport struct {
 	ClusterID protocol.Hash    `json:"clusterId"`
 	Members   []replica.Member `json:"members"`
+	// Archive states where the source ends, if that is an archive.
+	Archive *archive.Report `json:"archive,omitempty"`
 	// Source and Restored are the state before and after its reconciliation with the bridge's record.
 	Source   protocol.Summary `json:"source"`
 	Restored protocol.Summary `json:"restored"`
@@ -79,7 +86,7 @@ type RestoreReport struct {
 
 // Restore writes the data directories of a new cluster whose state agrees with the bridge's record.
 // It keeps a further copy of the state beside them while it runs, and leaves no output after an error.
-func Restore(options RestoreOptions) (report RestoreReport, err error) {
+func Restore(ctx context.Context, options RestoreOptions) (report RestoreReport, err error) {
 	if _, err := os.Lstat(options.OutputPath); err == nil {
 		return RestoreReport{}, fmt.Errorf("output directory %s: %w", options.OutputPath, fs.ErrExist)
 	}
@@ -88,13 +95,13 @@ func Restore(options RestoreOptions) (report RestoreReport, err error) {
 		return RestoreReport{}, fmt.Errorf("create the output directory %s: %w", options.OutputPath, err)
 	}
 	defer state.remove()
-	storageError := storage.Catch(func() { report, err = restoreThrough(state, options) })
+	storageError := storage.Catch(func() { report, err = restoreThrough(ctx, state, options) })
 	return report, cmp.Or(storageError, err)
 }
 
 // restoreThrough must run under storage.Catch. state is empty.
-func restoreThrough(state *scratchStore, options RestoreOptions) (RestoreReport, error) {
-	old, err := loadSource(&options, state)
+func restoreThrough(ctx context.Context, state *scratchStore, options RestoreOptions) (RestoreReport, error) {
+	old, err := loadSource(ctx, &options, state)
 	if err != nil {
 		return RestoreReport{}, fmt.Errorf("load the source %s: %w", options.SourcePath, err)
 	}
@@ -164,7 +171,7 @@ func (s *source) reconcileState(
 ) (RestoreReport, []protocol.Root, error) {
 	machine := tournament.Open(options.Domain, s.state)
 	plan.Summary = machine.Summary()
-	report := RestoreReport{Members: options.Members, Source: plan.Summary}
+	report := RestoreReport{Members: options.Members, Source: plan.Summary, Archive: s.archiveReport}
 	if options.ExtendRecord == nil {
 		mergeSourceLedger(options.Domain, &record, plan)
 	} else if err := options.ExtendRecord(&record, plan); err != nil {

@@ -44,16 +44,16 @@ func TestRecordOfRuleVersion3MustLinkItsRoots(t *testing.T) {
 	options := f.newStaleOptions(t)
 	record := &options.Records[0]
 	record.RuleVersion = protocol.RuleVersion3
-	_, err := backup.Restore(options)
+	_, err := backup.Restore(t.Context(), options)
 	require.ErrorIs(t, err, backup.ErrUnlinkedRoot)
 
 	options.TrustsUnlinkedRoots = true
 	record.Checkpoints = map[protocol.Hash][]protocol.Hash{record.Roots[1].ClaimID: {record.Roots[1].Root}}
-	_, err = backup.Restore(options)
+	_, err = backup.Restore(t.Context(), options)
 	require.ErrorIs(t, err, backup.ErrConflict)
 
 	record.Checkpoints = nil
-	report, err := backup.Restore(options)
+	report, err := backup.Restore(t.Context(), options)
 	require.NoError(t, err)
 	member := report.Members[0]
 	trusted, err := config.LoadTrustedHistory(filepath.Join(options.OutputPath, member.Name), f.domain.GenesisHash)
@@ -65,7 +65,7 @@ func TestRecordOfRuleVersion3MustLinkItsRoots(t *testing.T) {
 func TestEachRestoreIsANewClusterWithTheGivenMembers(t *testing.T) {
 	f := copyFixture(t, firstFixture)
 	options := f.newStaleOptions(t)
-	first, err := backup.Restore(options)
+	first, err := backup.Restore(t.Context(), options)
 	require.NoError(t, err)
 
 	laterSigner := protocol.GenerateSigner()
@@ -75,7 +75,7 @@ func TestEachRestoreIsANewClusterWithTheGivenMembers(t *testing.T) {
 		{Name: "a", Address: "a:1", Signer: protocol.Address{1}},
 		{Name: "b", Address: "b:1", Signer: protocol.Address{2}},
 	}
-	second, err := backup.Restore(options)
+	second, err := backup.Restore(t.Context(), options)
 	require.NoError(t, err)
 	require.NotEqual(t, first.ClusterID, second.ClusterID)
 	require.DirExists(t, f.getPath("second/a"))
@@ -119,7 +119,7 @@ func TestCommittedOnlySkipsTheLastSecondOfTheLog(t *testing.T) {
 	f := copyFixture(t, firstFixture)
 	options := f.newStaleOptions(t)
 	options.SourcePath, options.CommittedOnly = f.getPath(dataDirectory), true
-	report, err := backup.Restore(options)
+	report, err := backup.Restore(t.Context(), options)
 	require.NoError(t, err)
 	require.Less(t, report.Source.PayoutCount, report.Restored.PayoutCount)
 	require.EqualValues(t, len(options.Records[0].Payouts), report.Restored.PayoutCount)
@@ -187,7 +187,7 @@ func TestRestoreRefusesBadInputAndWritesNothing(t *testing.T) {
 		changed := f.newStaleOptions(t)
 		test.change(f, &changed)
 		before, _ := filepath.Glob(f.getPath("*"))
-		_, err := backup.Restore(changed)
+		_, err := backup.Restore(t.Context(), changed)
 		require.Error(t, err, test.name)
 		if test.expected != nil {
 			require.ErrorIs(t, err, test.expected, test.name)

@@ -68,6 +68,12 @@ func (s *scratchStore) mergeFork(forked *scratchStore) {
 	storage.Abort(forked.content.(*pebble.Batch).Commit(pebble.NoSync))
 }
 
+func (s *scratchStore) deleteAll() {
+	for key := range s.Scan(nil, nil) {
+		s.Delete(key)
+	}
+}
+
 // Get implements tournament.Reader.
 func (s *scratchStore) Get(key []byte) []byte {
 	value, closer, err := s.content.Get(key)

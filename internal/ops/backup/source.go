@@ -1,14 +1,17 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/archive"
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/replica/certify"
@@ -39,10 +42,18 @@ type source struct {
 	// lastLoggedEpoch is the last that they resolve.
 	hasTail         bool
 	lastLoggedEpoch protocol.Uint64
+	// archiveReport is nil unless the source is an archive.
+	archiveReport *archive.Report
 }
 
-func loadSource(options *RestoreOptions, state *scratchStore) (*source, error) {
+func loadSource(ctx context.Context, options *RestoreOptions, state *scratchStore) (*source, error) {
 	s := &source{domain: options.Domain, state: state}
+	if archive.IsURL(options.SourcePath) {
+		return s, s.loadArchive(ctx, options)
+	}
+	if options.UntilIndex != 0 || options.ClusterID != (protocol.Hash{}) {
+		return nil, errors.New("--until-index and --cluster-id apply only to the URL of an archive")
+	}
 	info, err := os.Stat(options.SourcePath)
 	if err != nil {
 		return nil, err
@@ -68,15 +79,23 @@ func (s *source) loadFile(path string) error {
 		return err
 	}
 	defer file.Close()
-	snapshot, certificate, err := readSnapshot(file, s.state.Set)
+	replayer, err := s.loadBackup(file)
+	if err == nil {
+		s.setMembership(replayer.GetMembers())
+	}
+	return err
+}
+
+func (s *source) loadBackup(input io.Reader) (*replica.Replayer, error) {
+	snapshot, certificate, err := readSnapshot(input, s.state.Set)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.certificate = certificate
-	if err := s.loadMembership(snapshot.Cluster, nil); err != nil {
-		return err
+	if err := s.checkState(snapshot.GenesisHash); err != nil {
+		return nil, err
 	}
-	return s.checkState(snapshot.GenesisHash)
+	return replica.NewReplayer(s.domain, s.state, snapshot.Position, snapshot.Cluster)
 }
 
 func (s *source) loadDirectory(path string, committedOnly bool) error {
@@ -111,12 +130,16 @@ func (s *source) loadDirectory(path string, committedOnly bool) error {
 // replayLog applies the entries after the flushed state. It must run under storage.Catch.
 func (s *source) replayLog(entries iter.Seq[decodedEntry], clusterRecord []byte, committedOnly bool) {
 	committedMs := findCommittedTime(entries)
-	machine := tournament.Open(s.domain, s.state)
+	replayer, err := replica.NewReplayer(s.domain, s.state, storage.Position{}, clusterRecord)
+	storage.Abort(err)
 	var memberChanges []*raftpb.Entry
 	var tail []decodedEntry
 	for entry := range entries {
-		isInTail := len(tail) > 0 || entry.nowMs >= committedMs
-		if isInTail && committedOnly {
+		if len(tail) == 0 && entry.nowMs < committedMs {
+			storage.Abort(replayer.ApplyEntry(entry.Entry))
+			continue
+		}
+		if committedOnly {
 			break
 		}
 		if entry.GetType() == raftpb.EntryConfChange {
@@ -125,29 +148,27 @@ func (s *source) replayLog(entries iter.Seq[decodedEntry], clusterRecord []byte,
 		for index := range entry.commands {
 			storage.Abort(entry.commands[index].CheckSupported())
 		}
-		if isInTail {
-			tail = append(tail, entry)
-		} else {
-			machine.Apply(entry.nowMs, entry.commands)
-		}
+		tail = append(tail, entry)
 	}
 	s.hasTail = len(tail) > 0
 	s.replayTail(tail)
-	storage.Abort(s.loadMembership(clusterRecord, memberChanges))
+	// The removal of a member also revokes its certificate.
+	replayer, err = replica.NewReplayer(s.domain, s.state, storage.Position{}, encodeMembers(replayer.GetMembers()))
+	storage.Abort(err)
+	for _, change := range memberChanges {
+		storage.Abort(replayer.ApplyEntry(change))
+	}
+	s.setMembership(replayer.GetMembers())
 }
 
-func (s *source) loadMembership(clusterRecord []byte, changes []*raftpb.Entry) error {
-	flushed, err := membership.Decode(clusterRecord)
-	if err != nil {
-		return err
-	}
-	s.clusterID = flushed.ClusterID
-	s.members, err = replica.DecodeMembers(clusterRecord, changes)
-	if err != nil {
-		return err
-	}
-	s.signerChanges, err = replica.DecodeSignerChanges(clusterRecord, changes)
-	return err
+func encodeMembers(members *membership.Record) []byte {
+	encoded, err := members.Encode()
+	storage.Abort(err)
+	return encoded
+}
+
+func (s *source) setMembership(members *membership.Record) {
+	s.clusterID, s.members, s.signerChanges = members.ClusterID, members.Members, members.GetSignerChanges()
 }
 
 // findCommittedTime returns an arbiter time before which every entry was committed. A replica doesn't save its

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -19,20 +18,16 @@ func TestUncommittedEntryResolvesOnlyAConfirmedRoot(t *testing.T) {
 	claim := d.ComputeChild(d.GetGenesisClaim())
 	root := protocol.Root{Epoch: 1, Root: claim.Checkpoints[len(claim.Checkpoints)-1], ClaimID: claim.ID}
 	newEntry := func(nowMs protocol.Uint64, submissions ...*protocol.Submission) decodedEntry {
-		entry := decodedEntry{nowMs: 2*maxUncommittedMs + uint64(nowMs)}
+		var commands []tournament.Command
 		for _, submission := range submissions {
 			encoded, err := submission.AppendBinary(nil)
 			require.NoError(t, err)
 			command := tournament.Command{Identified: d.Domain.ComputeHashes(submission), Encoded: encoded}
-			entry.commands = append(entry.commands, command)
+			commands = append(commands, command)
 		}
-		return entry
+		return encodeEntry(2*maxUncommittedMs+uint64(nowMs), commands...)
 	}
-	members, err := membership.New(protocol.Hash{1},
-		[]membership.Member{{Name: "a", Address: "a:1", Signer: protocol.Address{1}}})
-	require.NoError(t, err)
-	clusterRecord, err := members.Encode()
-	require.NoError(t, err)
+	clusterRecord := newClusterRecord(t)
 	replay := func(last *protocol.Submission, confirmedRoots ...protocol.Root) *tournament.Machine {
 		entries := []decodedEntry{
 			newEntry(0, d.SignSeal(1), d.SignBond(proposer.Address()), d.SignProposal(proposer, claim, 0)),

@@ -24,6 +24,7 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 	network := d.GetNetwork()
 	if instance.IsNonVoting {
 		c.RootCheckConfig = node.RootCheckConfig{} // The template is a voter's configuration.
+		c.ArchiveURL = ""
 	} else {
 		c.Signers = network.Signers
 		c.RollupURLs = d.getTrustedRollupURLs(instance)
