@@ -62,17 +62,17 @@ func TestPipelinedEpochNeedsNoProofAfterItsSealDespiteALostExecutor(t *testing.T
 	require.Equal(t, proofCount, d.countProofs(survivors))
 }
 
-func TestProversAndExecutorsOfTheSecondReleaseWorkWithThisOne(t *testing.T) {
+func TestProversAndExecutorsOfThePreviousVersionWorkWithThisOne(t *testing.T) {
 	for _, service := range []deployment.Service{deployment.Prover, deployment.Executor} {
 		t.Run(string(service), func(t *testing.T) {
-			oldBinary := devnettest.GetRelease2Binary(t)
+			oldBinary := devnettest.GetPreviousBinary(t)
 			d := startDispute(t, withProofsOnly,
-				func(options *deployment.Options) { options.Genesis.RuleVersion = protocol.RuleVersion2 })
+				func(options *deployment.Options) { options.Genesis.RuleVersion = protocol.RuleVersion4 })
 			var keys map[string]any
 			require.NoError(t, config.Decode(d.executor.GetConfigPath(), &keys))
-			delete(keys, "proof_system")
+			delete(keys, "peers")
 			delete(keys, "worker_listen")
-			require.NoError(t, config.Save(d.executor.GetConfigPath(), "Keys of the second release.", keys))
+			require.NoError(t, config.Save(d.executor.GetConfigPath(), "Keys of the previous version.", keys))
 			d.GetProcesses(service)[0].Command[0] = oldBinary
 			d.sealEpoch()
 			d.postWrongClaims(1, 3)

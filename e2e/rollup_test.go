@@ -15,7 +15,6 @@ import (
 
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
-	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/opstack"
 	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
@@ -84,35 +83,6 @@ func TestPausedSequencerIsReplacedAndRejoins(t *testing.T) {
 	h.requireSettled(h.Domain.EpochOfBlock(third.BlockNumber))
 }
 
-func TestRollupNodeOfTheFirstReleaseGainsFollowers(t *testing.T) {
-	secondBinary := devnettest.GetRelease2Binary(t)
-	old := newUpgrader(t, devnettest.GetRelease1Binary)
-	old.createDeployment("")
-	require.NoError(t, old.Start(old.ctx, deployment.Node, deployment.Rollup, deployment.Proposer))
-	first := old.withdrawAtRollupNode(old.GetProcesses(deployment.Rollup)[0])
-	old.requireSettled(old.Domain.EpochOfBlock(first.BlockNumber))
-	old.GetProcesses(deployment.Rollup)[0].Kill()
-	old.oldBinary = secondBinary
-	old.runOldCommand("init --dir . --upgrade")
-	old.runCommand("init --dir . --upgrade")
-	for _, replica := range old.GetProcesses(deployment.Node)[1:] {
-		old.runCommand("init --dir . --add-rollup " + replica.Host)
-	}
-	upgraded, err := devnet.Attach(old.Directory)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, upgraded.Close()) })
-	nodes := upgraded.GetProcesses(deployment.Rollup)
-	for _, node := range nodes {
-		node.Command[0] = devnettest.GetBinary(t)
-	}
-	require.NoError(t, upgraded.Start(old.ctx, deployment.Rollup))
-	second := old.withdrawAtRollupNode(nodes[0])
-	nodes[0].Kill()
-	third := old.withdrawAtRollupNode(nodes[1])
-	old.requireRollupHistory(nodes[1:], first, second, third)
-	old.waitForEvent(protocol.EventSealed, old.Domain.EpochOfBlock(third.BlockNumber))
-}
-
 func TestLargeBatchesDoNotExhaustTheRollupNode(t *testing.T) {
 	options := newQuickOptions()
 	options.Counts[deployment.Node] = 1
@@ -145,27 +115,4 @@ func TestLargeBatchesDoNotExhaustTheRollupNode(t *testing.T) {
 	require.Len(t, seals, 100)
 	t.Logf("peak RSS: %d MiB", node.GetUsage().PeakRSSBytes>>20)
 	require.Less(t, node.GetUsage().PeakRSSBytes-initialSize, uint64(768<<20))
-}
-
-// The first node misses a withdrawal, so the new log must come from another. All are killed in the middle of a batch.
-func TestRollupGroupOfTheSecondReleaseKeepsItsChain(t *testing.T) {
-	old := newUpgrader(t, devnettest.GetRelease2Binary)
-	old.createDeployment("")
-	require.NoError(t, old.Start(old.ctx, deployment.Node, deployment.Rollup))
-	nodes := old.GetProcesses(deployment.Rollup)
-	require.Len(t, nodes, 3)
-	first := old.withdrawAtRollupNode(nodes[0])
-	nodes[0].Kill()
-	second := old.withdrawAtRollupNode(nodes[1])
-	for _, node := range nodes {
-		node.Kill()
-		node.Command[0] = devnettest.GetBinary(t)
-	}
-
-	require.NoError(t, old.Start(old.ctx, deployment.Rollup))
-	old.requireRollupHistory(nodes, first, second)
-	nodes[1].Kill()
-	third := old.withdrawAtRollupNode(nodes[0])
-	old.requireRollupHistory([]*devnet.Process{nodes[0], nodes[2]}, first, second, third)
-	old.waitForEvent(protocol.EventSealed, old.Domain.EpochOfBlock(third.BlockNumber))
 }

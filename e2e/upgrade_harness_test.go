@@ -28,16 +28,16 @@ type upgrader struct {
 	staged      devnet.StagedConfigs
 }
 
-func newUpgrader(t *testing.T, getBinary func(testing.TB) string) *upgrader {
-	u := &upgrader{oldBinary: getBinary(t)} // The build does not count against the timeout.
+func newUpgrader(t *testing.T) *upgrader {
+	u := &upgrader{oldBinary: devnettest.GetPreviousBinary(t)} // The build does not count against the timeout.
 	u.operator, u.initCommand = newOperator(t)
 	return u
 }
 
 // newSerialUpgrader is for a test that needs every core. The earlier version has no race detector, so its replicas
 // accept a load that the upgraded ones can't apply on shared cores.
-func newSerialUpgrader(t *testing.T, getBinary func(testing.TB) string) *upgrader {
-	u := &upgrader{oldBinary: getBinary(t)}
+func newSerialUpgrader(t *testing.T) *upgrader {
+	u := &upgrader{oldBinary: devnettest.GetPreviousBinary(t)}
 	u.operator, u.initCommand = newSerialOperator(t)
 	return u
 }
@@ -45,6 +45,11 @@ func newSerialUpgrader(t *testing.T, getBinary func(testing.TB) string) *upgrade
 // createDeployment starts nothing.
 func (u *upgrader) createDeployment(flags string) {
 	u.runOldCommand(u.initCommand + " " + flags)
+	u.attachProcesses()
+}
+
+// attachProcesses gives each instance of the directory a stopped process of oldBinary.
+func (u *upgrader) attachProcesses() {
 	u.reloadManifest()
 	for _, process := range u.Processes {
 		process.Command[0] = u.oldBinary
@@ -79,11 +84,6 @@ func (u *upgrader) upgradeWorkstation() {
 		return nil
 	})
 	require.NoError(u.t, err)
-}
-
-// upgradeRollupNodes restarts them together, with their earlier files.
-func (u *upgrader) upgradeRollupNodes() {
-	u.restartTogether(devnettest.GetBinary(u.t), u.GetProcesses(deployment.Rollup), func(*devnet.Process) {})
 }
 
 // upgradeHost upgrades one process at a time.

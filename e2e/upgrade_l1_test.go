@@ -12,67 +12,81 @@ import (
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
-	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/ops/devnet/geth"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
 )
 
-func TestL1DeploymentOfTheSecondReleaseUpgradesUnderLoad(t *testing.T) {
+// Each host is upgraded while users withdraw and deposit, and while a wrong claim is pending.
+func TestRollingUpgradeWithL1DuringDisputes(t *testing.T) {
 	gethBinary := l1test.GetGethBinary(t)
-	u := newUpgrader(t, devnettest.GetRelease2Binary)
+	u := newUpgrader(t)
 	attackers := l1test.NewSigners(4)
-	h := u.deployToL1(gethBinary, attackers)
+	h := u.deployToL1(geth.Node{Binary: gethBinary, Directory: t.TempDir()}, attackers)
 	load := h.startL1Load()
 	load.waitForPayments()
 
 	u.upgradeWorkstation()
-	u.upgradeRollupNodes()
-	runDuringDispute := func(index int, step func()) {
-		u.proposeWrongClaim(attackers[index])
-		step()
-		u.waitUntil(func() bool { return int(u.getSummary().Ledger.EliminatedCount) > index })
-		h.waitForL1()
-	}
 	for index, replica := range u.GetProcesses(deployment.Node) {
-		runDuringDispute(index, func() { u.upgradeHost(replica.Host) })
+		require.EqualValues(t, protocol.RuleVersion4, u.getSummary().RuleVersion)
+		u.runDuringDispute(h, attackers[index], func() { u.upgradeHost(replica.Host) })
 	}
 	u.waitForLatestRules()
-	const oldRelayFinding = "accepts roots of different forks"
-	require.Contains(t, u.runCommand("audit --network ."), oldRelayFinding)
+	u.runDuringDispute(h, attackers[3], func() { u.runCommand("init --dir . --upgrade") })
+	u.requireL1Unharmed(h, load)
+	u.runCommand("audit --network . --strict")
+}
 
-	// No service restarts, and the users keep the addresses that they have.
-	runDuringDispute(3, func() {
-		u.runCommand("l1 deploy --network . --keystore admin/l1-owner.json")
-		contracts, err := u.L1.Client.FindContracts(u.ctx, u.Domain, protocol.Address{})
-		require.NoError(t, err)
-		require.True(t, contracts.IsChained)
-		h = &l1Harness{harness: h.harness, contracts: contracts}
+// runDuringDispute calls step once attacker has a wrong claim. It waits for the elimination, and for L1.
+func (u *upgrader) runDuringDispute(h *l1Harness, attacker *protocol.Signer, step func()) {
+	u.proposeWrongClaim(attacker)
+	step()
+	u.waitUntil(func() bool {
+		account, err := u.Client.GetAccount(u.ctx, attacker.Address())
+		return err == nil && account.Eliminated
 	})
+	h.waitForL1()
+}
+
+// requireL1Unharmed ends load, each of whose payments must have been made exactly once.
+func (u *upgrader) requireL1Unharmed(h *l1Harness, load *l1Load) {
 	u.requireUnharmed()
 	load.finishPayments()
 	h.waitForL1()
-	require.NotContains(t, u.runCommand("audit --network ."), oldRelayFinding)
 	u.waitUntil(func() bool {
 		status, err := u.Client.GetL1Status(u.ctx)
 		return err == nil && len(status.Problems) == 0
 	})
 }
 
-// deployToL1 follows the earlier version's docs/l1.md with that release, and also bonds the attackers.
-func (u *upgrader) deployToL1(gethBinary string, attackers []*protocol.Signer) *l1Harness {
-	const ownerFlags = " --network . --keystore admin/l1-owner.json"
-	funder := protocol.GenerateSigner()
-	chain, err := devnet.StartL1Chain(u.ctx, geth.Node{Binary: gethBinary, Directory: u.t.TempDir()}, funder.Address())
+// startL1Chain creates or resumes a chain on which funder has ample ETH.
+func (u *upgrader) startL1Chain(node geth.Node, funder *protocol.Signer) *devnet.L1Chain {
+	chain, err := devnet.StartL1Chain(u.ctx, node, funder.Address())
 	require.NoError(u.t, err)
 	u.t.Cleanup(func() { assert.NoError(u.t, chain.Close()) })
 	chain.SetSchedule(quickL1Schedule)
+	u.environment = []string{"ARBITER_L1_URL=" + chain.URL}
+	return chain
+}
+
+func (u *upgrader) attachContracts(chain *devnet.L1Chain, funder *protocol.Signer) *l1Harness {
+	contracts, err := chain.Client.FindContracts(u.ctx, u.Domain, protocol.Address{})
+	require.NoError(u.t, err)
+	u.L1 = &devnet.L1{L1Chain: chain, Contracts: contracts}
+	return &l1Harness{harness: &u.harness, contracts: contracts, user: funder}
+}
+
+const ownerFlags = " --network . --keystore admin/l1-owner.json"
+
+// deployToL1 follows docs/l1.md with oldBinary, and also bonds the attackers.
+func (u *upgrader) deployToL1(node geth.Node, attackers []*protocol.Signer) *l1Harness {
+	funder := protocol.GenerateSigner()
+	chain := u.startL1Chain(node, funder)
 	sendEther := func(recipient protocol.Address, ether uint64) {
 		call := l1.Call{To: recipient, Value: protocol.NewAmount(ether * params.Ether)}
 		_, err := chain.Client.NewWallet(funder).Send(u.ctx, call)
 		require.NoError(u.t, err)
 	}
-	u.environment = []string{"ARBITER_L1_URL=" + chain.URL}
 	u.createDeployment(fmt.Sprint("--l1-chain-id ", geth.ChainID))
 	owner, err := u.GetAdminKey(deployment.L1OwnerKey).Load()
 	require.NoError(u.t, err)
@@ -87,6 +101,7 @@ func (u *upgrader) deployToL1(gethBinary string, attackers []*protocol.Signer) *
 	for _, agent := range u.GetProcesses(deployment.Proposer, deployment.Prover) {
 		u.runOldCommand("l1 deposit --wait --amount 1ETH --account " + agent.Signer.Hex() + ownerFlags)
 	}
+	sendEther(u.Domain.Guardians[0], 1)
 	for _, sender := range u.GetProcesses(deployment.Relayer, deployment.Monitor) {
 		sendEther(sender.Signer, 1)
 	}
@@ -96,10 +111,7 @@ func (u *upgrader) deployToL1(gethBinary string, attackers []*protocol.Signer) *
 		}
 	}
 	u.waitUntilReady()
-	contracts, err := chain.Client.FindContracts(u.ctx, u.Domain, protocol.Address{})
-	require.NoError(u.t, err)
-	u.L1 = &devnet.L1{L1Chain: chain, Contracts: contracts}
-	return &l1Harness{harness: &u.harness, contracts: contracts, user: funder}
+	return u.attachContracts(chain, funder)
 }
 
 // proposeWrongClaim repeats its proposal until an epoch is open to it.

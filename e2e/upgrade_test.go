@@ -12,12 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/client"
-	"arbiter/internal/l1"
 	"arbiter/internal/node"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
@@ -26,22 +23,8 @@ import (
 	"arbiter/protocol"
 )
 
-func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
-	u := newSerialUpgrader(t, devnettest.GetRelease2Binary)
-	trusted := u.upgradeUnderLoad(protocol.RuleVersion2)
-	require.Len(t, trusted.Roots, 1)
-	require.NotEmpty(t, trusted.Deposits)
-	u.requireLaterDepositsNeedConfirmation(trusted.Deposits)
-}
-
-func TestRollingUpgradeFromTheThirdRelease(t *testing.T) {
-	u := newSerialUpgrader(t, devnettest.GetRelease3Binary)
-	require.Empty(t, u.upgradeUnderLoad(protocol.RuleVersion3).Deposits)
-	u.runCommand("init --dir . --upgrade")
-}
-
-func TestServicesOfTheThirdReleaseWorkUnderTheLatestRules(t *testing.T) {
-	u := newUpgrader(t, devnettest.GetRelease3Binary)
+func TestServicesOfThePreviousVersionWorkUnderTheLatestRules(t *testing.T) {
+	u := newUpgrader(t)
 	u.createDeployment("")
 	require.NoError(t, u.Start(u.ctx, deployment.Services...))
 	u.upgradeWorkstation()
@@ -62,10 +45,9 @@ func TestServicesOfTheThirdReleaseWorkUnderTheLatestRules(t *testing.T) {
 	u.runOldCommand("audit --network . --strict")
 }
 
-// upgradeUnderLoad creates a deployment, follows "Upgrade" in docs/operations.md, and returns the history that the
-// first init --upgrade has recorded.
-func (u *upgrader) upgradeUnderLoad(oldRuleVersion protocol.Uint64) config.TrustedHistory {
-	t := u.t
+// This follows "Upgrade" in docs/operations.md.
+func TestRollingUpgrade(t *testing.T) {
+	u := newSerialUpgrader(t)
 	u.createDeployment("")
 	require.NoError(t, u.Start(u.ctx, deployment.Services...))
 	nodes := u.GetProcesses(deployment.Node)
@@ -78,24 +60,24 @@ func (u *upgrader) upgradeUnderLoad(oldRuleVersion protocol.Uint64) config.Trust
 	u.upgradeWorkstation()
 	trusted, err := config.LoadTrustedHistory(u.running["bridge-1"].Directory, u.Domain.GenesisHash)
 	require.NoError(t, err)
-	acknowledged := u.startWithdrawal()
-	u.upgradeRollupNodes()
-	u.claimWithdrawal(acknowledged)
+	require.Empty(t, trusted.Deposits)
 
-	// Each release recovers a wiped replica from the other.
+	// Each version recovers a wiped replica from the other.
+	acknowledged := u.startWithdrawal()
 	u.upgradeHost(nodes[0].Host)
+	u.claimWithdrawal(acknowledged)
 	u.restartTogether(devnettest.GetBinary(t), nodes[:1], u.wipeData)
 	u.claimWithdrawal(u.startWithdrawal())
 	u.upgradeHost(nodes[1].Host)
 	u.restartTogether(u.oldBinary, nodes[2:], u.wipeData)
 	u.claimWithdrawal(u.startWithdrawal())
-	require.Equal(t, oldRuleVersion, u.getSummary().RuleVersion)
+	require.EqualValues(t, protocol.RuleVersion4, u.getSummary().RuleVersion)
 
 	oldConfig, err := os.ReadFile(nodes[2].GetConfigPath())
 	require.NoError(t, err)
 	u.upgradeHost(nodes[2].Host)
 	u.waitForLatestRules()
-	u.requireOldReleaseRefused(nodes[2], oldConfig)
+	u.requireOldBinaryRefused(nodes[2], oldConfig)
 
 	eliminatedCount := u.getSummary().Ledger.EliminatedCount
 	// The earlier command reports an automatic payment as its manual says for any earlier one.
@@ -116,32 +98,7 @@ func (u *upgrader) upgradeUnderLoad(oldRuleVersion protocol.Uint64) config.Trust
 		u.runOldCommand(command + " --network .")
 	}
 	u.runCommand("audit --network . --strict")
-	return trusted
-}
-
-// A faulty host can forge deposits that look like those of the rolling upgrade.
-func (u *upgrader) requireLaterDepositsNeedConfirmation(recorded []protocol.Deposit) {
-	readTrustedDeposits := func() []protocol.Deposit {
-		trusted, err := config.LoadTrustedHistory(u.running["bridge-1"].Directory, u.Domain.GenesisHash)
-		require.NoError(u.t, err)
-		return trusted.Deposits
-	}
-	for _, flags := range [][]string{nil, {"--deposit-total", "1wei"}} {
-		arguments := append([]string{"init", "--dir", u.directory, "--upgrade"}, flags...)
-		require.Contains(u.t, runFailingArbiter(u.t, arguments...), "as --deposit-total")
-		require.Equal(u.t, recorded, readTrustedDeposits())
-	}
-
-	deposits, err := client.CollectItems(u.ctx, u.Client.GetDeposits, 1)
-	require.NoError(u.t, err)
-	isSigned := func(deposit protocol.DepositRecord) bool { return deposit.Signature != protocol.Signature{} }
-	deposits = slices.DeleteFunc(deposits, isSigned)
-	var total protocol.Amount
-	for _, deposit := range deposits {
-		total, _ = total.Add(deposit.Amount)
-	}
-	u.runCommand("init --dir . --upgrade --deposit-total " + l1.ToWei(total).String() + "wei")
-	require.Len(u.t, readTrustedDeposits(), len(deposits))
+	u.runCommand("init --dir . --upgrade")
 }
 
 // startDeposits runs a stream of deposits. stop returns the acknowledged ones.
@@ -162,8 +119,8 @@ func (u *upgrader) startDeposits() (stop func() []protocol.Result) {
 	}
 }
 
-// requireOldReleaseRefused downgrades a replica under the latest rules, first with its data and then without.
-func (u *upgrader) requireOldReleaseRefused(process *devnet.Process, oldConfig []byte) {
+// requireOldBinaryRefused downgrades a replica under the latest rules, first with its data and then without.
+func (u *upgrader) requireOldBinaryRefused(process *devnet.Process, oldConfig []byte) {
 	refusal := fmt.Sprint("the cluster is at rule version ", protocol.LatestRuleVersion)
 	u.upgradeProcess(process) // It has applied the rise once it is ready.
 	require.NoError(u.t, process.Stop())
@@ -182,56 +139,24 @@ func (u *upgrader) requireOldReleaseRefused(process *devnet.Process, oldConfig [
 	u.upgradeProcess(process)
 }
 
-func TestDataOfTheFirstReleaseOpensInEveryService(t *testing.T) {
-	u := newUpgrader(t, devnettest.GetRelease1Binary)
-	u.createDeployment("")
-	require.NoError(t, u.Start(u.ctx, deployment.Services...))
-	stopAttack := u.startAttack()
-	defer stopAttack()
-	released := u.startWithdrawal()
-	u.runOldCommand("withdrawal claim --network . --wait " + released.Hex())
-	u.waitUntil(func() bool { return u.getSummary().Ledger.EliminatedCount > 0 })
-	stopAttack()
-	before := u.getSummary()
-	for _, process := range slices.Backward(u.Processes) {
-		require.NoError(t, process.Stop())
-		process.Command[0] = devnettest.GetBinary(t)
-	}
-	// These are the only new settings without which a service does not work.
-	network := u.GetNetwork()
-	added, err := toml.Marshal(node.RootCheckConfig{RollupURLs: network.GetRollupURLs(), Signers: network.Signers})
-	require.NoError(t, err)
-	for _, voter := range u.GetInstances(deployment.Node) {
-		earlier, err := os.ReadFile(voter.GetConfigPath())
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(voter.GetConfigPath(), slices.Concat(added, earlier), 0o600))
-	}
-
-	for _, process := range u.Processes {
-		require.NoError(t, process.Start())
-	}
-	u.waitForLatestRules()
-	u.requireSettled(u.getSummary().SealedEpoch + 1)
-	require.GreaterOrEqual(t, u.getSummary().PayoutCount, before.PayoutCount)
-	_, err = u.connectUser().Claim(u.ctx, released)
-	require.Equal(t, protocol.ReasonAlreadyReleased, protocol.GetReason(err), "%v", err)
-	u.runCommand("audit --network .")
-}
-
 func TestUpgradeWritesEverySettingOfANewDeployment(t *testing.T) {
 	const flags = " --l1-chain-id 1337 --l1-url http://127.0.0.1:1" // Nothing here needs an answer from that URL.
-	u := newUpgrader(t, devnettest.GetRelease2Binary)
+	u := newUpgrader(t)
 	u.createDeployment(flags)
 	require.NoError(t, u.Start(u.ctx, deployment.Node))
-	assert.Contains(t, u.runCommand("init --dir . --upgrade"), "node-1/config.toml")
+	assert.Contains(t, u.runCommand("init --dir . --upgrade"), "executor-1/config.toml")
 	assert.NotContains(t, u.runCommand("init --dir . --upgrade"), "config.toml")
 	for _, voter := range u.GetProcesses(deployment.Node) {
 		require.NoError(t, voter.Stop())
 	}
 	assert.Contains(t, runFailingArbiter(t, "init", "--dir", u.directory, "--upgrade"), "Start the voters")
+	u.requireEverySetting(u.initCommand + flags)
+}
 
-	newDirectory := t.TempDir()
-	u.runCommand(strings.Replace(u.initCommand, "--dir .", "--dir "+newDirectory, 1) + flags)
+// requireEverySetting compares the keys of the upgraded files with those that initCommand writes.
+func (u *upgrader) requireEverySetting(initCommand string) {
+	t, newDirectory := u.t, u.t.TempDir()
+	u.runCommand(strings.Replace(initCommand, "--dir .", "--dir "+newDirectory, 1))
 	created, err := deployment.Load(newDirectory)
 	require.NoError(t, err)
 	for _, instance := range created.Instances {
@@ -247,19 +172,6 @@ func TestUpgradeWritesEverySettingOfANewDeployment(t *testing.T) {
 	}
 }
 
-func TestFirstTrustedHistoryAfterTheThirdReleaseNeedsTheDepositTotal(t *testing.T) {
-	thirdBinary := devnettest.GetRelease3Binary(t)
-	u := newUpgrader(t, devnettest.GetRelease2Binary)
-	u.createDeployment("")
-	require.NoError(t, u.Start(u.ctx, deployment.Node))
-	require.NoError(t, u.DepositBond(u.ctx, protocol.Address{1}))
-	u.oldBinary = thirdBinary
-	u.restartTogether(thirdBinary, u.GetProcesses(deployment.Node), func(*devnet.Process) {})
-	u.runOldCommand("init --dir . --upgrade")
-	require.NoError(t, os.Remove(filepath.Join(u.directory, config.TrustedHistoryName)))
-	assert.Contains(t, runFailingArbiter(t, "init", "--dir", u.directory, "--upgrade"), "as --deposit-total")
-}
-
 // listSetKeys returns the top-level keys of a configuration file, except those of empty strings and lists.
 func listSetKeys(t *testing.T, path string) []string {
 	var table map[string]any
@@ -269,29 +181,4 @@ func listSetKeys(t *testing.T, path string) []string {
 		return value == "" || isList && len(list) == 0
 	})
 	return slices.Collect(maps.Keys(table))
-}
-
-func TestUpgradeNamesWhatADeploymentOfTheFirstReleaseLacks(t *testing.T) {
-	secondBinary := devnettest.GetRelease2Binary(t)
-	u := newUpgrader(t, devnettest.GetRelease1Binary)
-	u.createDeployment("")
-	require.NoError(t, u.Start(u.ctx, deployment.Node))
-	assert.Contains(t, runFailingArbiter(t, "init", "--dir", u.directory, "--upgrade"), "second release")
-
-	// The first release's guide moved the certificates to their hosts, and the second's did not copy them back.
-	holders := []*devnet.Process{u.running["node-1"], u.running["executor-1"], u.running["prover-1"]}
-	for _, holder := range holders {
-		path := string(holder.GetTLS().Cert)
-		require.NoError(t, os.Rename(path, path+".moved"))
-	}
-	u.oldBinary = secondBinary
-	u.runOldCommand("init --dir . --upgrade")
-	refusal := runFailingArbiter(t, "init", "--dir", u.directory, "--upgrade")
-	for _, holder := range holders {
-		path := string(holder.GetTLS().Cert)
-		assert.Contains(t, refusal, path+" is absent: copy it back from "+holder.Host)
-		require.NoError(t, os.Rename(path+".moved", path))
-	}
-	u.runCommand("init --dir . --upgrade")
-	u.runCommand("certificate renew --ca-dir admin/ca --holder-dir " + holders[0].Directory)
 }

@@ -79,9 +79,6 @@ func applyDeployment(
 	}()
 	// A revocation is urgent, so it precedes everything that can fail for another reason.
 	if command.NArg() > 0 {
-		if err := removeLostVoters(ctx, command, arbiter, reconciler, options); err != nil {
-			return err
-		}
 		record, err := submitActionFiles(ctx, arbiter, protocol.GenerateSigner(), command.Args().Slice())
 		if err != nil {
 			return err
@@ -100,21 +97,6 @@ func applyDeployment(
 		applyError = pinNewSigners(command.Root().ErrWriter, reconciler.GetDirectory())
 	}
 	return errors.Join(applyError, recordRules(ctx, command, arbiter))
-}
-
-func removeLostVoters(
-	ctx context.Context, command *cli.Command, arbiter *client.Client, reconciler *reconcile.Reconciler,
-	options reconcile.ApplyOptions,
-) error {
-	domain, err := arbiter.GetDomain(ctx)
-	if err != nil {
-		return err
-	}
-	action, err := governance.LoadCopies(command.Args().Slice(), domain)
-	if err != nil {
-		return err
-	}
-	return adviseRepetition(reconciler.RemoveLostVoters(ctx, action, options))
 }
 
 // loadReconciler reads the directory of --network. The error wraps deployment.ErrNotFound unless init has written it.

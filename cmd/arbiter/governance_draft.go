@@ -280,8 +280,7 @@ func newDraftAction(
 			return err
 		}
 		action.Number = rules.GovernanceCount + 1
-		err = cmp.Or(action.Validate(&domain.Genesis), cluster.CheckAction(action), cluster.CheckFallbackWindow(action))
-		if err != nil {
+		if err := cmp.Or(action.Validate(&domain.Genesis), cluster.CheckAction(action)); err != nil {
 			return err
 		}
 		return writeDraft(command, cluster, action)

@@ -80,34 +80,36 @@ func (f draftFixture) getFinalParameters() protocol.Parameters {
 }
 
 func TestRevocationWithoutASuccessorKeepsAPendingChange(t *testing.T) {
-	for _, version := range []protocol.Uint64{protocol.LatestRuleVersion, protocol.RuleVersion2} {
-		f := startDraftFixture(t, version)
-		f.submitDraft("--bond", "2000wei")
-		expected := f.getFinalParameters()
-		for _, revoked := range []*protocol.Signer{f.Sequencer, f.Custodian, f.Executor} {
-			f.submitDraft("--revoke", revoked.Address().Hex())
-			require.Equal(t, protocol.NewAmount(2000), f.getFinalParameters().Bond, "version %d", version)
-		}
+	f := startDraftFixture(t, protocol.LatestRuleVersion)
+	f.submitDraft("--bond", "2000wei")
+	expected := f.getFinalParameters()
+	for _, revoked := range []*protocol.Signer{f.Sequencer, f.Custodian, f.Executor} {
+		f.submitDraft("--revoke", revoked.Address().Hex())
+		require.Equal(t, protocol.NewAmount(2000), f.getFinalParameters().Bond)
+	}
 
-		successor := protocol.Address{9}
-		f.submitDraft(
-			"--sequencer", successor.Hex(), "--custodian", successor.Hex(), "--add-executors", successor.Hex())
-		expected.Sequencer, expected.Custodian, expected.Executors = successor, successor, []protocol.Address{successor}
-		require.Equal(t, expected, f.getFinalParameters())
+	successor := protocol.Address{9}
+	f.submitDraft(
+		"--sequencer", successor.Hex(), "--custodian", successor.Hex(), "--add-executors", successor.Hex())
+	expected.Sequencer, expected.Custodian, expected.Executors = successor, successor, []protocol.Address{successor}
+	require.Equal(t, expected, f.getFinalParameters())
+}
+
+func TestRevocationOfAPendingVanguardKeepsTheFallbackWindow(t *testing.T) {
+	f := startDraftFixture(t, protocol.LatestRuleVersion)
+	successor := protocol.Address{8}.Hex()
+	f.submitDraft("--bond", "2000wei", "--vanguards", successor)
+	f.submitDraft("--revoke", successor)
+	require.Equal(t, protocol.NewAmount(2000), f.getFinalParameters().Bond)
+	cluster, err := governance.FetchCluster(t.Context(), f.Client)
+	require.NoError(t, err)
+	for _, record := range cluster.History {
+		require.False(t, record.WithoutVanguards)
 	}
 }
 
-func TestSeparateChangeKeepsTheFallbackWindowUnderVersion2(t *testing.T) {
-	f := startDraftFixture(t, protocol.RuleVersion2)
-	successor := protocol.Address{8}.Hex()
-	f.submitDraft("--bond", "2000wei", "--vanguards", successor)
-	require.Equal(t, 2, f.submitDraft("--revoke", successor))
-	require.Equal(t, protocol.NewAmount(2000), f.getFinalParameters().Bond)
-	require.NotEmpty(t, f.getFinalParameters().Vanguards)
-}
-
 func TestRevokeOnlyRepeatsNoChange(t *testing.T) {
-	f := startDraftFixture(t, protocol.RuleVersion2)
+	f := startDraftFixture(t, protocol.LatestRuleVersion)
 	f.submitDraft("--bond", "2000wei")
 	f.submitDraft("--revoke", f.Guardian.Address().Hex(), "--revoke-only")
 	f.submitDraft("--revoke", f.Sequencer.Address().Hex())
@@ -115,41 +117,32 @@ func TestRevokeOnlyRepeatsNoChange(t *testing.T) {
 }
 
 func TestAppointedKeyHasItsRoleWithoutInterruption(t *testing.T) {
-	for _, version := range []protocol.Uint64{protocol.LatestRuleVersion, protocol.RuleVersion2} {
-		f := startDraftFixture(t, version)
-		rotated, appointed := protocol.Address{2}, protocol.Address{3}
-		f.submitDraft("--executors", rotated.Hex())
-		f.submitDraft("--revoke", f.Executor.Address().Hex(), "--compromised", "--add-executors", appointed.Hex())
-		for _, parameters := range f.listParameters() {
-			require.Contains(t, parameters.Executors, appointed, "version %d", version)
-		}
-		require.Equal(t, []protocol.Address{rotated, appointed}, f.getFinalParameters().Executors)
+	f := startDraftFixture(t, protocol.LatestRuleVersion)
+	rotated, appointed := protocol.Address{2}, protocol.Address{3}
+	f.submitDraft("--executors", rotated.Hex())
+	f.submitDraft("--revoke", f.Executor.Address().Hex(), "--compromised", "--add-executors", appointed.Hex())
+	for _, parameters := range f.listParameters() {
+		require.Contains(t, parameters.Executors, appointed)
 	}
+	require.Equal(t, []protocol.Address{rotated, appointed}, f.getFinalParameters().Executors)
 }
 
-func TestDraftRefusesToEndTheFallbackWindowUnderVersion2(t *testing.T) {
-	f := startDraftFixture(t, protocol.RuleVersion2)
-	_, err := f.draftFiles("--revoke", onlyVanguard.Hex())
-	require.ErrorContains(t, err, "revoking the last vanguard")
-	f.submitDraft("--revoke", onlyVanguard.Hex(), "--compromised", "--add-vanguards", protocol.Address{8}.Hex())
+func TestDraftRefusesRuleVersion2(t *testing.T) {
+	_, err := startDraftFixture(t, protocol.RuleVersion2).draftFiles("--revoke", onlyVanguard.Hex())
+	require.ErrorContains(t, err, "the cluster is at rule version 2: upgrade its replicas first")
 }
 
 func TestSubmitRefusesAFollowUpWithoutItsPreviousAction(t *testing.T) {
-	for _, version := range []protocol.Uint64{protocol.LatestRuleVersion, protocol.RuleVersion2} {
-		f := startDraftFixture(t, version)
-		f.submitDraft("--executors", protocol.Address{2}.Hex())
-		paths, err := f.draftFiles(
-			"--revoke", f.Executor.Address().Hex(), "--compromised", "--add-executors", protocol.Address{3}.Hex())
-		require.NoError(t, err)
-		previousPath, cancellationPath := paths[len(paths)-2], paths[len(paths)-1]
-		if version == protocol.RuleVersion2 {
-			require.NoError(t, f.signAndSubmitFile(paths[0]))
-		}
-		require.Error(t, f.signAndSubmitFile(cancellationPath))
+	f := startDraftFixture(t, protocol.LatestRuleVersion)
+	f.submitDraft("--executors", protocol.Address{2}.Hex())
+	paths, err := f.draftFiles(
+		"--revoke", f.Executor.Address().Hex(), "--compromised", "--add-executors", protocol.Address{3}.Hex())
+	require.NoError(t, err)
+	previousPath, cancellationPath := paths[len(paths)-2], paths[len(paths)-1]
+	require.Error(t, f.signAndSubmitFile(cancellationPath))
 
-		f.submitDraft("--revoke", protocol.Address{4}.Hex(), "--revoke-only")
-		require.Error(t, f.signAndSubmitFile(previousPath))
-		require.ErrorContains(t, f.signAndSubmitFile(cancellationPath), "previous_action", "version %d", version)
-		require.Len(t, f.listParameters(), 2, "the change stays pending")
-	}
+	f.submitDraft("--revoke", protocol.Address{4}.Hex(), "--revoke-only")
+	require.Error(t, f.signAndSubmitFile(previousPath))
+	require.ErrorContains(t, f.signAndSubmitFile(cancellationPath), "previous_action")
+	require.Len(t, f.listParameters(), 2, "the change stays pending")
 }

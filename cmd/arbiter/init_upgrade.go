@@ -30,7 +30,7 @@ func recordTrustedHistory(
 	previousDeposits := slices.Clone(history.Deposits)
 	if err := readVotersHistory(ctx, loaded, network, &history); err != nil {
 		return fmt.Errorf("the settings are upgraded, but %s is not. Without it, voters may certify nothing, and "+
-			"bridges may withhold bond payouts. Start the voters and the rollup nodes, with either release, and "+
+			"bridges may withhold bond payouts. Start the voters and the rollup nodes, and "+
 			"repeat this command. Cause: %w", config.TrustedHistoryName, err)
 	}
 	// A vault checks its own deposits, and under a genesis of rule version 3 only a forged deposit lacks a signature.
@@ -46,11 +46,8 @@ func recordTrustedHistory(
 			return errors.New("the voters report deposits whose sum overflows uint256")
 		}
 	}
-	// Arbiter 2 pays every listed deposit anyway. Once a later one may have run, a faulty host may have
-	// written deposits to every voter's state.
-	precedesUpgrade := history.Version == 0 && change.IsFromSecondRelease
-	isUnconfirmed := len(history.Deposits) > len(previousDeposits) && total != confirmedTotal
-	if (!precedesUpgrade || !confirmedTotal.IsZero()) && isUnconfirmed {
+	// A faulty host may have written deposits to every voter's state.
+	if len(history.Deposits) > len(previousDeposits) && total != confirmedTotal {
 		history.Deposits = previousDeposits
 		if err := loaded.SetTrustedHistory(history, change); err != nil {
 			return err

@@ -98,7 +98,7 @@ func (a l1Audit) checkVault(ctx context.Context, contracts *l1.Contracts, report
 // checkDelivery reports what keeps roots from the portal. A pause is no violation, because an audit decides its end.
 func (a l1Audit) checkDelivery(ctx context.Context, contracts *l1.Contracts, report *audit.Report) error {
 	problems, err := contracts.FindAttachmentProblems(ctx)
-	// Only a replica that follows L1 knows for how long a root has waited. One of arbiter 2 lacks the method.
+	// Only a replica that follows L1 knows for how long a root has waited.
 	switch observed, _ := a.arbiter.GetL1Status(ctx); {
 	case observed != nil && observed.HasProblem(protocol.L1RootsDelayed):
 		problems = append(problems, *observed.FindProblem(protocol.L1RootsDelayed))

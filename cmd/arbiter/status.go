@@ -113,7 +113,7 @@ func findSettlementStatus(ctx context.Context, replica *client.Client) *settleme
 	if configError != nil || epochError != nil {
 		return nil
 	}
-	portal, _ := replica.GetL1Status(ctx) // A replica of arbiter 2 lacks the method.
+	portal, _ := replica.GetL1Status(ctx) // The other rows do not depend on L1.
 	return &settlementStatus{Summary: &summary, Rules: config.Rules, NextEpoch: nextEpoch, L1: portal}
 }
 

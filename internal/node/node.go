@@ -142,7 +142,7 @@ func (c *Config) loadReplicaOptions(
 		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: cmp.Or(environment.Retention,
 			storage.DefaultRetention),
 		Logger: runtime.Logger, Version: service.GetVersion(), FirstGovernors: c.getFirstGovernors(),
-		MaxRuleVersion: protocol.LatestRuleVersion,
-		FencePath:      c.getFencePath(), AbsentVoters: c.AbsentVoters, BeforeApply: environment.BeforeApply,
+		MaxRuleVersion: protocol.LatestRuleVersion, MinPeerRuleVersion: protocol.RuleVersion4,
+		FencePath: c.getFencePath(), AbsentVoters: c.AbsentVoters, BeforeApply: environment.BeforeApply,
 	}, nil
 }

@@ -108,9 +108,9 @@ func TestSeventeenBackersOfEveryClaimBuyAtMostOneJobEach(t *testing.T) {
 	require.LessOrEqual(t, report.FaultProofsStarted, report.EliminatedIdentities)
 }
 
-func TestSecondReleaseCanBeMeasured(t *testing.T) {
+func TestPreviousVersionCanBeMeasured(t *testing.T) {
 	scenario := newScenario(t)
-	scenario.Binary = devnettest.GetRelease2Binary(t)
+	scenario.Binary = devnettest.GetPreviousBinary(t)
 	scenario.Identities, scenario.Entry = minCalibratedCount+1, EntryEarly
 	report, err := Run(t.Context(), scenario)
 	require.NoError(t, err)

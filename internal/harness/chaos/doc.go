@@ -96,7 +96,7 @@
 // Repeating a few --faults for a long time finds rare defects best. With --vanguards none, the agents alone must
 // prevent wrong roots. With a vanguard whose key nobody holds, the provers must prove every epoch valid.
 //
-// With --upgrade-from, the processes are upgraded in a random order, the rollup nodes together, with a fault before
+// With --upgrade-from, the processes are upgraded in a random order, with a fault before
 // each. The other faults follow once the rule version has risen. Such a deployment has one bridge and no non-voting
 // replica.
 //

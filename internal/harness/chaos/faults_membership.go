@@ -76,7 +76,9 @@ func (h *host) checkVoter(ctx context.Context, name string) error {
 // transferLeadership makes each replica the leader in turn.
 func (i *injector) transferLeadership() {
 	for _, target := range shuffle(i.random, i.replicas) {
-		i.waitUntil(func(ctx context.Context) error { return i.requestTransfer(ctx, target) })
+		i.waitUntil(func(ctx context.Context) error {
+			return discardResult(i.admin.TransferLeadership(ctx, target.Name))
+		})
 		i.waitForProgress()
 	}
 	i.waitForRecovery()

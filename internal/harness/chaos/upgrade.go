@@ -3,12 +3,9 @@ package chaos
 import (
 	"context"
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"arbiter/internal/bridge"
 	"arbiter/internal/harness/history"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
@@ -20,7 +17,7 @@ var mixedVersionKinds = []string{
 	"kill", "pause", "partition", "one_way_partition", "quorum_loss", "wiped_disk", "old_disk", "leadership_transfer",
 }
 
-// createOldDeployment runs the previous version's init, so that every file starts in that release's format.
+// createOldDeployment runs the previous version's init, so that every file starts in that version's format.
 func createOldDeployment(ctx context.Context, options Options) error {
 	timing := options.getTiming()
 	created, err := devnet.Initialize(ctx, options.OldBinary, options.Directory, map[string]any{
@@ -45,23 +42,7 @@ func (c *cluster) getCommand(process *devnet.Process) []string {
 	return slices.Concat(program, []string{"--config", process.GetConfigPath()})
 }
 
-// requestTransfer makes target the leader. The releases have different admin APIs, so it runs the previous version's
-// command until a voter is upgraded.
-func (c *cluster) requestTransfer(ctx context.Context, target *host) error {
-	isUpgraded := func(voter *host) bool { return voter.Command[0] != c.options.OldBinary }
-	if slices.ContainsFunc(c.replicas, isUpgraded) {
-		return discardResult(c.admin.TransferLeadership(ctx, target.Name))
-	}
-	command := exec.CommandContext(ctx, c.options.OldBinary, "member", "transfer", "--name", target.Name,
-		"--peer", target.PeerAddress, "--tls-dir", filepath.Dir(string(c.GetOperatorTLS().Cert)))
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", command, err, output)
-	}
-	return nil
-}
-
-// upgradeProcesses moves one process at a time to this version, in a random order and with a fault before each. The
-// rollup nodes move together, because the two releases replicate the chain differently.
+// upgradeProcesses moves one process at a time to this version, in a random order and with a fault before each.
 func (i *injector) upgradeProcesses() {
 	staged, err := i.StageConfigs(func() error {
 		_, err := i.Upgrade()
@@ -76,16 +57,10 @@ func (i *injector) upgradeProcesses() {
 	for _, voter := range i.replicas {
 		endOldReplica[voter.Process] = i.beginPeriod(history.PeriodOldReplica, voter)
 	}
-	groups := [][]*devnet.Process{i.GetProcesses(deployment.Rollup)}
-	for _, process := range i.Processes {
-		if process.Service != deployment.Rollup {
-			groups = append(groups, []*devnet.Process{process})
-		}
-	}
-	for _, group := range shuffle(i.random, groups) {
+	for _, process := range shuffle(i.random, slices.Clone(i.Processes)) {
 		i.injectFault(choose(i.random, faults))
 		i.injectFault(fault{kind: "upgrade", inject: func(i *injector) {
-			i.upgradeGroup(group, staged, endOldReplica[group[0]])
+			i.upgradeProcess(process, staged, endOldReplica[process])
 		}})
 		i.sleepBetween(0, time.Second)
 	}
@@ -98,28 +73,15 @@ func (i *injector) upgradeProcesses() {
 	})
 }
 
-// upgradeGroup restarts processes of one service. endOldReplica is nil unless that is a replica.
-func (i *injector) upgradeGroup(group []*devnet.Process, staged devnet.StagedConfigs, endOldReplica func()) {
-	if group[0].Service == deployment.Rollup {
-		endNoProver := i.beginPeriod(history.PeriodNoProver)
-		defer endNoProver()
-	}
-	for _, process := range group {
-		i.logger.Info("upgrading a process", "at", i.recorder.Now(), "name", process.Name)
-		i.abortOnError(process.Stop())
-		// The other services' new files name the private listeners, which an old replica does not have.
-		if process.Service == deployment.Node {
-			i.abortOnError(staged.Install(process))
-		}
-		if process.Service == deployment.Bridge {
-			addRollupURLs := func(settings *bridge.Config) { settings.RollupURLs = i.GetNetwork().GetRollupURLs() }
-			i.abortOnError(deployment.EditConfig(process.Instance, addRollupURLs))
-		}
-		process.Command = i.getCommand(process)
-	}
+// upgradeProcess restarts process with its new file. endOldReplica is nil unless that is a replica.
+func (i *injector) upgradeProcess(process *devnet.Process, staged devnet.StagedConfigs, endOldReplica func()) {
+	i.logger.Info("upgrading a process", "at", i.recorder.Now(), "name", process.Name)
+	i.abortOnError(process.Stop())
+	i.abortOnError(staged.Install(process))
+	process.Command = i.getCommand(process)
 	if endOldReplica != nil {
 		endOldReplica()
 	}
-	i.startAll(group...)
+	i.startAll(process)
 	i.waitForRecovery()
 }

@@ -1,4 +1,4 @@
-// Command prebuild builds geth, op-geth and the earlier versions into the user's cache directory, unless they are
+// Command prebuild builds geth, op-geth and the previous version into the user's cache directory, unless they are
 // there, and links them into the directory that its argument names. The tests then need neither the time nor the
 // network for those builds.
 package main
@@ -46,8 +46,6 @@ func buildPrograms(ctx context.Context, linkDirectory string) error {
 	}
 	startBuild("geth", geth.BuildBinary)
 	startBuild("op-geth", opgeth.BuildBinary)
-	for _, release := range devnettest.Releases {
-		startBuild(fmt.Sprint("arbiter-release-", release.Number), release.BuildBinary)
-	}
+	startBuild("arbiter-previous", devnettest.BuildPreviousBinary)
 	return group.Wait()
 }

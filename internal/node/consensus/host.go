@@ -86,6 +86,8 @@ type Options struct {
 	// MaxRuleVersion and GovernorsHash are reported to the peers.
 	MaxRuleVersion peerapi.MaxRuleVersion
 	GovernorsHash  protocol.Hash
+	// MinPeerRuleVersion, if set, excludes each peer with a lower MaxRuleVersion.
+	MinPeerRuleVersion protocol.Uint64
 
 	// OpenMachine runs at the start of each incarnation, under the store's lock.
 	OpenMachine func(*storage.State, *membership.Record) (Machine, error)

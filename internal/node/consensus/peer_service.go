@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"fmt"
 	"io"
 
 	"go.etcd.io/raft/v3"
@@ -261,12 +262,19 @@ func (s *peerService) getSnapshotSource(name string, request peerapi.SnapshotReq
 	return current, s.dependencies.checkPeerVersion(name, request.MaxRuleVersion)
 }
 
-// checkPeerVersion refuses a peer whose release lacks the rule version in force.
+// checkPeerVersion refuses a peer whose program lacks the rule version in force, or MinPeerRuleVersion. The second
+// error has no ReasonRuleVersion, so that one upgraded member does not end the processes of a working majority.
 func (d *dependencies) checkPeerVersion(name string, supported peerapi.MaxRuleVersion) error {
-	return CheckRuleVersion(name, supported, d.publisher.getState().RuleVersion)
+	err := CheckRuleVersion(name, supported, d.publisher.getState().RuleVersion)
+	if err == nil && supported.Get() < d.options.MinPeerRuleVersion {
+		return fmt.Errorf("%q runs release %d, which cannot run beside the release of %q: upgrade every replica to "+
+			"release %d first, or stop all of them and upgrade them together",
+			name, supported.Get(), d.options.Name, d.options.MinPeerRuleVersion)
+	}
+	return err
 }
 
-// CheckRuleVersion returns an error that ends the named member's process if its release lacks the required version.
+// CheckRuleVersion returns an error that ends the named member's process if its program lacks the required version.
 func CheckRuleVersion(name string, supported peerapi.MaxRuleVersion, required protocol.Uint64) error {
 	if supported.Get() < required {
 		return protocol.Errorf(protocol.ReasonRuleVersion,

@@ -70,8 +70,8 @@ func getRequiredVersion(command tournament.Command) protocol.Uint64 {
 	switch {
 	case command.Internal != nil && command.Internal.RuleVersion == 0:
 		return protocol.RuleVersion2
-	case command.Governance != nil && command.Governance.IsCombined():
-		return protocol.RuleVersion3
+	case command.Governance != nil && (command.Governance.IsCombined() || command.Governance.Revoke != nil):
+		return protocol.RuleVersion3 // Under version 2, a revocation can end the fallback window.
 	case command.Release != nil && command.Release.Proof != nil:
 		return protocol.RuleVersion3
 	}

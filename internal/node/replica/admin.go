@@ -45,9 +45,6 @@ func (s adminServer) AddMember(ctx context.Context, request *adminpb.Member) (*a
 func (s adminServer) RemoveMember(ctx context.Context, request *adminpb.MemberName) (*adminpb.Membership, error) {
 	var hasRevokedCertificate bool
 	result, err := s.editMembers(ctx, func(e memberEditor) (err error) {
-		if encoded := request.GetApprovalJson(); len(encoded) > 0 && json.Unmarshal(encoded, &e.approval) != nil {
-			return protocol.Errorf(protocol.ReasonMalformed, "approval_json is not a governance action")
-		}
 		hasRevokedCertificate, err = e.removeMember(ctx, request.GetName())
 		return err
 	})

@@ -61,12 +61,6 @@ func (a Admin) Remove(ctx context.Context, name string) (Membership, error) {
 	return callAdmin(ctx, a, adminpb.AdminClient.RemoveMember, &adminpb.MemberName{Name: name})
 }
 
-// RemoveWithApproval is Remove for rule version 2, whose log cannot hold the signed action that approves the removal.
-func (a Admin) RemoveWithApproval(ctx context.Context, name string, approval *protocol.Governance) (Membership, error) {
-	encoded, _ := json.Marshal(approval) // No field has an encoding that can fail.
-	return callAdmin(ctx, a, adminpb.AdminClient.RemoveMember, &adminpb.MemberName{Name: name, ApprovalJson: encoded})
-}
-
 // RevokeCertificate makes the deployment refuse the TLS certificate with the serial number, for good.
 func (a Admin) RevokeCertificate(ctx context.Context, serial protocol.Hash) error {
 	_, err := callAdmin(ctx, a, adminpb.AdminClient.RevokeCertificate, &adminpb.Certificate{Serial: serial[:]})

@@ -38,7 +38,9 @@ func (c coordinator) run(ctx context.Context) error {
 	return nil
 }
 
-// raiseRuleVersion commits the highest version that every member supports. An unreachable member supports none.
+// raiseRuleVersion commits the highest version that every member supports. No member can take part without
+// MinPeerRuleVersion, so an unreachable or older one does not keep the cluster below it, where a lost voter's removal
+// could not be approved. Version 1 needs no such approval, and waits for every member, as the first governors do.
 func (c coordinator) raiseRuleVersion(current *consensus.Incarnation) error {
 	applied := current.GetState()
 	version := c.options.MaxRuleVersion.Get()
@@ -46,8 +48,13 @@ func (c coordinator) raiseRuleVersion(current *consensus.Incarnation) error {
 		if status := c.host.GetPeers().GetStatus(id); status != nil {
 			version = min(version, status.MaxRuleVersion.Get())
 		} else if id != c.host.GetID() {
-			return nil
+			version = 0
 		}
+	}
+	if applied.RuleVersion >= protocol.RuleVersion2 {
+		version = max(version, c.options.MinPeerRuleVersion)
+	} else if version < c.options.MinPeerRuleVersion {
+		return nil
 	}
 	if version <= applied.RuleVersion {
 		return nil

@@ -16,8 +16,6 @@ import (
 type memberEditor struct {
 	incarnation *consensus.Incarnation
 	replica     *Replica
-	// approval is optional: see signerStatement.
-	approval *protocol.Governance
 }
 
 func (e memberEditor) addMember(ctx context.Context, member Member) error {
@@ -98,5 +96,5 @@ func (e memberEditor) prepareVoterChange(
 	}
 	ctx, cancel := context.WithTimeout(ctx, e.incarnation.GetProposalTimeout())
 	defer cancel()
-	return e.replica.certifySigners(ctx, applied.Members, member, changed.Signers, e.approval)
+	return e.replica.certifySigners(ctx, applied.Members, member, changed.Signers)
 }

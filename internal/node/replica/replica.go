@@ -30,7 +30,8 @@ const DefaultElectionTimeout = 500 * time.Millisecond
 type Member = membership.Member
 
 // Options configures a replica.
-// Every field but FencePath, Peers, Dialer, AbsentVoters, FirstGovernors, MaxRuleVersion and BeforeApply is required.
+// Every field but FencePath, Peers, Dialer, AbsentVoters, FirstGovernors, MaxRuleVersion, MinPeerRuleVersion and
+// BeforeApply is required.
 type Options struct {
 	Name    string
 	Domain  *protocol.Domain
@@ -60,6 +61,8 @@ type Options struct {
 	FirstGovernors protocol.FirstGovernors
 	// MaxRuleVersion is the version up to which the cluster may rise. It defaults to that of the genesis.
 	MaxRuleVersion peerapi.MaxRuleVersion
+	// MinPeerRuleVersion, if set, excludes each peer with a lower MaxRuleVersion.
+	MinPeerRuleVersion protocol.Uint64
 	// BeforeApply, if set, runs before each log entry is applied. Fault runs delay the applier with it.
 	BeforeApply func()
 }
@@ -90,7 +93,8 @@ func New(options Options) (*Replica, error) {
 		Peers: options.Peers, ClientTLS: options.ClientTLS, ElectionTimeout: options.ElectionTimeout,
 		Retention: options.Retention, Logger: options.Logger, MetricPrefix: "arbiter_replica_",
 		MaxRuleVersion: options.MaxRuleVersion, GovernorsHash: hashGovernors(options.FirstGovernors),
-		OpenMachine: r.openMachine, CheckNonVoterEntry: r.checkNonVoterEntry,
+		MinPeerRuleVersion: options.MinPeerRuleVersion,
+		OpenMachine:        r.openMachine, CheckNonVoterEntry: r.checkNonVoterEntry,
 		CreateVoterProof: r.createVoterProof, VerifyVoterProof: r.verifyVoterProof,
 		GetRevokedCertificates: r.getRevokedCertificates, AbsentVoters: options.AbsentVoters, Dialer: options.Dialer,
 	})

@@ -11,17 +11,9 @@ import (
 	"arbiter/protocol"
 )
 
-// signersTopic names the statement whose payload is a signerStatement in JSON. The payload's signatures are those
+// signersTopic names the statement whose payload is a SignerChange in JSON. The payload's signatures are those
 // of the incoming signers, which prove with them that they have their keys.
 const signersTopic = "signers"
-
-// signerStatement is a change of the signers for which a voter's signature is requested.
-type signerStatement struct {
-	protocol.SignerChange
-	// Approval is the next governance action, if rule version 2 keeps it out of the log. That version lasts until a
-	// lost voter has been removed. Whoever has the signed action could submit it, so presenting it grants nothing more.
-	Approval *protocol.Governance `json:"approval,omitempty"`
-}
 
 // signerApprovals are the sets of signers to which a voter may agree.
 type signerApprovals struct {
@@ -30,7 +22,7 @@ type signerApprovals struct {
 	sets       []protocol.SignerSet
 	// history holds the verified actions.
 	history []protocol.GovernanceRecord
-	// ruleVersion explains a refusal, and limits addApproval. It waives no check, because the state may lie about it.
+	// ruleVersion explains a refusal. It waives no check, because the state may lie about it.
 	ruleVersion protocol.Uint64
 }
 
@@ -65,21 +57,6 @@ func (r *Replica) loadSignerApprovals() (signerApprovals, error) {
 		history:     history,
 		ruleVersion: r.host.GetState().RuleVersion,
 	}, nil
-}
-
-// addApproval verifies the optional signerStatement.Approval, and adopts its sets.
-func (r *Replica) addApproval(approvals *signerApprovals, action *protocol.Governance) error {
-	if action == nil || len(action.SignerSets) == 0 || approvals.ruleVersion != protocol.RuleVersion2 {
-		return nil
-	}
-	summary, _ := r.Watch()
-	record := protocol.GovernanceRecord{Governance: *action, TimeMs: summary.NowMs}
-	extended := append(slices.Clip(approvals.history), record)
-	if _, err := tournament.ReplayGovernance(r.Domain(), extended, 0); err != nil {
-		return protocol.Errorf(protocol.ReasonUnauthorized, "the approval is invalid: %v", err)
-	}
-	approvals.sets = action.SignerSets
-	return nil
 }
 
 // findVersion returns the version under which signers may follow the set of members.
@@ -120,7 +97,7 @@ func (a signerApprovals) findNextSet(
 // checkSignerChange returns the digest of an approved set whose new signers have their keys. L1 follows a certificate
 // even if the cluster never commits its change, and never returns from a set that cannot sign.
 func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protocol.Hash, error) {
-	var change signerStatement
+	var change protocol.SignerChange
 	if err := json.Unmarshal(payload, &change); err != nil {
 		return protocol.Hash{}, err
 	}
@@ -136,9 +113,6 @@ func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protoc
 		return protocol.Hash{}, err
 	}
 	if err := r.governance.extendHistory(approvals.history); err != nil {
-		return protocol.Hash{}, err
-	}
-	if err := r.addApproval(&approvals, change.Approval); err != nil {
 		return protocol.Hash{}, err
 	}
 	expected, err := approvals.findVersion(members, change.Signers)
@@ -162,16 +136,12 @@ func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protoc
 // They are published only if the change takes effect.
 func (r *Replica) certifySigners(
 	ctx context.Context, outgoing *membership.Record, member Member, signers []protocol.Address,
-	approval *protocol.Governance,
 ) (*protocol.SignerChange, error) {
 	approvals, err := r.loadSignerApprovals()
 	if err != nil {
 		return nil, err
 	}
-	if err := r.addApproval(&approvals, approval); err != nil {
-		return nil, err
-	}
-	signed := &signerStatement{SignerChange: protocol.SignerChange{Signers: signers}, Approval: approval}
+	signed := &protocol.SignerChange{Signers: signers}
 	signed.Version, err = approvals.findVersion(outgoing, signers)
 	if err != nil {
 		return nil, err
@@ -184,10 +154,10 @@ func (r *Replica) certifySigners(
 		signed.Signatures = []protocol.Signature{proof}
 	}
 	signed.Signatures, err = r.statements.Collect(ctx, outgoing, signersTopic, encodeSignerChange(signed))
-	return &signed.SignerChange, err
+	return signed, err
 }
 
-func encodeSignerChange(change *signerStatement) []byte {
+func encodeSignerChange(change *protocol.SignerChange) []byte {
 	payload, _ := json.Marshal(change) // No field has an encoding that can fail.
 	return payload
 }

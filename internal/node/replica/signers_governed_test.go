@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -56,7 +57,7 @@ func (c governedCluster) signApproval(governor *protocol.Signer, sets ...[]proto
 
 func (n *testNode) signSigners(version protocol.Uint64, signers []protocol.Address) error {
 	change := protocol.SignerChange{Version: version, Signers: signers}
-	payload := encodeSignerChange(&signerStatement{SignerChange: change})
+	payload := encodeSignerChange(&change)
 	return n.cluster.getDefiniteResult(func() error {
 		_, err := n.statements.Sign(n.cluster.Context(), signersTopic, payload)
 		return err
@@ -254,43 +255,84 @@ func TestNonVotingCertificateOfANonMemberCannotAppendEntries(t *testing.T) {
 	})
 }
 
+// startOutdatedCluster returns a cluster at rule version 2, whose first upgradedCount voters refuse the others.
+func startOutdatedCluster(t *testing.T, upgradedCount int) governedCluster {
+	cluster := governedCluster{newStoppedCluster(t, 3, protocol.RuleVersion2), protocol.GenerateSigner()}
+	for _, n := range cluster.nodes {
+		n.settings.FirstGovernors = newSoleGovernor(cluster.governor)
+	}
+	cluster.startNodes()
+	first := cluster.nodes[0]
+	require.Eventually(t, func() bool { return first.readSummary().GovernanceCount == 1 }, testTimeout, pollInterval)
+	for _, n := range cluster.nodes[:upgradedCount] {
+		n.stop()
+		setLatestVersion(&n.settings)
+		n.settings.MinPeerRuleVersion = protocol.RuleVersion4
+	}
+	return cluster
+}
+
 func TestVoterThatIsLostUnderRuleVersion2CanBeRemoved(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
-		cluster := governedCluster{newStoppedCluster(t, 3, protocol.RuleVersion2), protocol.GenerateSigner()}
+		cluster := startOutdatedCluster(t, 2)
 		first, lost := cluster.nodes[0], cluster.nodes[2]
-		for _, n := range cluster.nodes {
-			n.settings.FirstGovernors = newSoleGovernor(cluster.governor)
-			if n != lost {
-				setLatestVersion(&n.settings)
-			}
-		}
-		cluster.startNodes()
-		require.Eventually(t, func() bool { return first.readSummary().GovernanceCount == 1 }, testTimeout,
-			pollInterval)
 		lost.stop()
+		first.start()
+		cluster.nodes[1].start()
+		waitForVersion := func(expected protocol.Uint64) {
+			require.Eventually(t, func() bool { return first.readSummary().RuleVersion == expected },
+				testTimeout, pollInterval)
+		}
+		waitForVersion(protocol.RuleVersion4)
 		admin := cluster.newAdmin(pki.RoleOperator)
 		admin.Addresses = admin.Addresses[:1]
-		remove := func(approval protocol.Submission) error {
+		removeVoter := func() error {
 			return cluster.getDefiniteResult(func() error {
-				_, err := admin.RemoveWithApproval(t.Context(), lost.member.Name, approval.Governance)
+				_, err := admin.Remove(t.Context(), lost.member.Name)
 				return err
 			})
 		}
-		remaining := first.GetSigners()[:2]
-		forged := cluster.signApproval(protocol.GenerateSigner(), remaining)
-		require.ErrorContains(t, remove(forged), "0 governors have signed")
-		require.ErrorContains(t, cluster.getDefiniteResult(func() error {
-			statement := &signerStatement{protocol.SignerChange{Version: 1, Signers: remaining}, forged.Governance}
-			_, err := first.statements.Sign(t.Context(), signersTopic, encodeSignerChange(statement))
-			return err
-		}), "0 governors have signed")
+		require.ErrorContains(t, removeVoter(), "governors have not approved")
 
-		approval := cluster.signApproval(cluster.governor, remaining)
-		_ = remove(approval) // After an unknown outcome, the repetition finds no such member.
+		remaining := first.GetSigners()[:2]
+		first.commit(cluster.signApproval(cluster.governor, remaining))
+		_ = removeVoter() // After an unknown outcome, the repetition finds no such member.
 		require.Equal(t, remaining, first.GetSigners())
-		require.Eventually(t, func() bool {
-			return first.readSummary().RuleVersion == protocol.LatestRuleVersion
-		}, testTimeout, pollInterval)
-		first.commit(approval)
+		waitForVersion(protocol.LatestRuleVersion)
+	})
+}
+
+func TestUpgradedVoterLeavesAnOutdatedMajorityUnharmed(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := startOutdatedCluster(t, 1)
+		upgraded, outdated := cluster.nodes[0], cluster.nodes[1]
+		upgraded.start()
+		require.Never(t, func() bool { return upgraded.GetStatus().Ready }, 10*time.Second, pollInterval)
+		client, err := upgraded.dial(outdated.settings.ClientTLS(upgraded.member.Name))
+		require.NoError(t, err)
+		defer client.Close()
+		handshake := outdated.getHandshake()
+		handshake.MaxRuleVersion = protocol.RuleVersion2
+		_, _, err = client.OpenRaftStream(t.Context(), handshake)
+		require.ErrorContains(t, err, "runs release 2, which cannot run beside")
+		for _, n := range cluster.nodes[1:] {
+			require.EqualValues(t, protocol.RuleVersion2, n.readSummary().RuleVersion)
+		}
+
+		upgraded.restartWith(func(options *Options) { options.MaxRuleVersion, options.MinPeerRuleVersion = 0, 0 })
+		require.EqualValues(t, 1, upgraded.readSummary().GovernanceCount)
+	})
+}
+
+func TestRevocationIsRefusedUnderRuleVersion2(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := startOutdatedCluster(t, 0)
+		action := &protocol.Governance{Number: 2, Revoke: &protocol.Revocation{Keys: []protocol.Address{{1}}}}
+		action.Signatures = []protocol.Signature{cluster.governor.SignDigest(cluster.domain.HashGovernance(action))}
+		command, err := cluster.nodes[0].newCommand(protocol.Submission{Governance: action})
+		require.NoError(t, err)
+		outcome := make(chan error, 1)
+		cluster.nodes[0].Submit(command, func(result tournament.Outcome) { outcome <- result.Err })
+		require.Equal(t, protocol.ReasonRuleVersion, protocol.GetReason(<-outcome))
 	})
 }

@@ -22,8 +22,6 @@ type Change struct {
 	Conflicts []string
 	// Steps is for the caller of Edit to set, so that the repetition of an interrupted edit returns them too.
 	Steps []Step
-	// IsFromSecondRelease is set by an Upgrade of files that no later version has upgraded.
-	IsFromSecondRelease bool
 
 	isUpgrade bool
 }

@@ -127,8 +127,8 @@ func (d *Deployment) checkSequencerKey(instance *Instance, previous *Deployment,
 	if !d.isSealing(instance) {
 		return nil
 	}
-	if previous.isFromFirstRelease() {
-		return errFirstRelease
+	if previous.isFromArbiter1() {
+		return errArbiter1Directory
 	}
 	address, err := d.findAdminAddress(SequencerKey)
 	if err != nil || slices.ContainsFunc(change.Removed, d.isSealing) {

@@ -94,23 +94,18 @@ func newRemovalStep(instance *Instance) Step {
 	return Step{Title: "Stop " + instance.Name + " for good, and delete it from its host"}
 }
 
-// listUpgradeSteps starts with the rollup nodes, because the installation of a host's new files restarts its node.
-func (d *Deployment) listUpgradeSteps() (steps []Step) {
-	if hosts := listHosts(d.GetInstances(Rollup)); len(hosts) > 0 {
-		steps = append(steps, Step{Title: "Install only this release's binary, and restart the rollup nodes " +
-			"together: " + strings.Join(hosts, ", ")})
-	}
+func (d *Deployment) listUpgradeSteps() []Step {
 	hostsStep := Step{Title: "On one host at a time, install this release with the instances' directories, " +
 		"and restart every service: " + strings.Join(listHosts(d.Instances), ", ")}
 	historyStep := Step{
-		Title:    "Record the bonds deposited meanwhile, and install any updated file. Do not repeat the steps above",
+		Title:    "Complete the upgrade, and install any updated file. Do not repeat the steps above",
 		Commands: []string{"arbiter init --dir . --upgrade"},
 	}
 	if nodes := d.listPlainRollupNodes(); len(nodes) > 0 {
 		historyStep.Title += ". This also replaces plain HTTP with TLS for each of these rollup nodes that it can " +
 			"reach: " + strings.Join(listHosts(nodes), ", ")
 	}
-	return append(steps, hostsStep, historyStep, auditStep)
+	return []Step{hostsStep, historyStep, auditStep}
 }
 
 func (i *Instance) isVotingReplica() bool { return i.Service == Node && !i.IsNonVoting }

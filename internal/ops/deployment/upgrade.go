@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"reflect"
-	"slices"
 	"strings"
 
 	"arbiter/internal/platform/pki"
@@ -33,10 +32,10 @@ func deleteEqualKey(before, after table, key string) {
 	}
 }
 
-var errFirstRelease = errors.New(
+var errArbiter1Directory = errors.New(
 	"the directory is from the first release: run the second release's arbiter init --upgrade first")
 
-// Upgrade adds the settings and certificates that this version generates to a deployment of arbiter 2.
+// Upgrade adds the settings and certificates that this version generates to a deployment of arbiter 2 or later.
 func (d *Deployment) Upgrade() (*Change, error) {
 	return d.upgrade(func(*Instance) bool { return false })
 }
@@ -47,8 +46,8 @@ func (d *Deployment) UpgradeRunning(ctx context.Context) (*Change, error) {
 }
 
 func (d *Deployment) upgrade(isServingTLS func(*Instance) bool) (*Change, error) {
-	if d.isFromFirstRelease() {
-		return nil, errFirstRelease
+	if d.isFromArbiter1() {
+		return nil, errArbiter1Directory
 	}
 	if err := d.checkFilesPresent(); err != nil {
 		return nil, err
@@ -68,19 +67,11 @@ func (d *Deployment) upgrade(isServingTLS func(*Instance) bool) (*Change, error)
 		return nil, err
 	}
 	d.assignPrivateAddresses(d.Instances)
-	return d.applyChange(previous, &Change{isUpgrade: true, IsFromSecondRelease: d.isFromSecondRelease()})
+	return d.applyChange(previous, &Change{isUpgrade: true})
 }
 
-// isFromSecondRelease relies on each later version's upgrade, which pins the signers in the voters' files.
-func (d *Deployment) isFromSecondRelease() bool {
-	return !slices.ContainsFunc(d.getVoters(Node), func(voter *Instance) bool {
-		settings, err := readKeySettings(voter.GetConfigPath())
-		return err != nil || len(settings.Signers) > 0
-	})
-}
-
-// isFromFirstRelease relies on arbiter 2's upgrade, which gives the rollup node a replication address.
-func (d *Deployment) isFromFirstRelease() bool {
+// isFromArbiter1 relies on arbiter 2's upgrade, which gives the rollup node a replication address.
+func (d *Deployment) isFromArbiter1() bool {
 	nodes := d.GetInstances(Rollup)
 	return len(nodes) > 0 && nodes[0].PeerAddress == ""
 }

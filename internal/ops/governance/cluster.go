@@ -67,6 +67,16 @@ func FetchCluster(ctx context.Context, arbiter *client.Client) (*Cluster, error)
 	}, nil
 }
 
+// CheckAction is Rules.CheckAction for a draft. Drafts assume rule version 3: under version 2, a revocation can end
+// the fallback window, and cannot keep a pending change.
+func (c *Cluster) CheckAction(action *protocol.Governance) error {
+	if c.Rules.RuleVersion < protocol.RuleVersion3 {
+		return fmt.Errorf("the cluster is at rule version %d: upgrade its replicas first, or draft with the "+
+			"arbiter command of the release that they run", c.Rules.RuleVersion)
+	}
+	return c.Rules.CheckAction(action)
+}
+
 // fetchLocalState repeats two local reads until they come from a member that has caught up.
 func fetchLocalState(
 	ctx context.Context, arbiter *client.Client, configVersion protocol.Uint64,

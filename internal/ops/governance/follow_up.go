@@ -15,23 +15,19 @@ import (
 )
 
 // PlanFollowUps returns the actions that do after a numbered revocation what KeepPendingChanges can't add to it: the
-// change under rule version 2, and the cancellation of each pending change that would remove an appointed key.
-// The change is first, so no prefix of the actions loses more settings than the revocation alone.
-func (c *Cluster) PlanFollowUps(action *protocol.Governance) (followUps []*protocol.Governance) {
+// cancellation of each pending change that would remove an appointed key.
+func (c *Cluster) PlanFollowUps(action *protocol.Governance) []*protocol.Governance {
 	if action.Revoke == nil {
 		return nil
 	}
-	cancellations, remaining := planCancellations(action, c.Rules)
+	followUps, remaining := planCancellations(action, c.Rules)
 	if action.Change == nil {
 		intended, actual := predictIntendedOutcome(action.Revoke, &c.Rules), predictOutcome(action, remaining)
-		if change := c.planSeparateChange(action); change != nil {
-			followUps = append(followUps, change)
-		} else if intended.parameters.Hash() != actual.parameters.Hash() ||
+		if intended.parameters.Hash() != actual.parameters.Hash() ||
 			intended.requiresEndorsement != actual.requiresEndorsement {
 			return nil // No change would repeat the cancelled settings.
 		}
 	}
-	followUps = append(followUps, cancellations...)
 	for index, followUp := range followUps {
 		followUp.Number = action.Number + protocol.Uint64(index+1)
 	}
@@ -56,21 +52,6 @@ func planCancellations(
 	// The oldest change takes effect first, and its rejected cancellation would block the later numbers.
 	slices.Reverse(cancellations)
 	return cancellations, &rules
-}
-
-// planSeparateChange returns nil if the revocation in action loses no setting, or no valid change repeats them.
-func (c *Cluster) planSeparateChange(action *protocol.Governance) *protocol.Governance {
-	intended, actual := predictIntendedOutcome(action.Revoke, &c.Rules), predictOutcome(action, &c.Rules)
-	change := &protocol.Governance{Change: fillVacantRoles(intended.parameters, &c.Domain.Genesis)}
-	if intended.requiresEndorsement && len(change.Change.Vanguards) == 0 {
-		// Under rule version 2, an empty list would end the fallback window.
-		change.Change.Vanguards = []protocol.Address{placeholderAddress}
-	}
-	if intended.parameters.Hash() == actual.parameters.Hash() || change.Validate(&c.Domain.Genesis) != nil ||
-		slices.ContainsFunc(action.Revoke.Keys, change.Change.HasAddress) {
-		return nil
-	}
-	return change
 }
 
 // CreateFollowUpFiles writes each action beside revocationPath, and returns the paths. If that file or one of its own

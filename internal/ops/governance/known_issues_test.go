@@ -52,21 +52,6 @@ func TestAppointedKeyHasItsRoleAfterAChangeThatApprovesSigners(t *testing.T) {
 		"an earlier pending change removes an appointed executor until the revocation's own change takes effect")
 }
 
-// Known issue KJ43.
-func TestRevocationFromAnotherProgramKeepsTheFallbackWindow(t *testing.T) {
-	endsFallbackWindow := func(version protocol.Uint64) bool {
-		revocation := &protocol.Revocation{Keys: []protocol.Address{vanguard}}
-		a := tournamenttest.NewArbiter(t, 1, 1000, func(genesis *protocol.Genesis) {
-			genesis.RuleVersion, genesis.Vanguards = version, revocation.Keys
-		})
-		require.NoError(t, a.SubmitSigned(a.SignGovernance(protocol.Governance{Number: 1, Revoke: revocation})).Err)
-		return !new(a.Machine.GetRules()).RequiresEndorsement()
-	}
-	require.False(t, endsFallbackWindow(protocol.RuleVersion3))
-	knownissue.ExpectFailure(t, endsFallbackWindow(protocol.RuleVersion2),
-		"under rule version 2, the replicas accept a revocation that ends the fallback window")
-}
-
 // Known issue governors-2.
 func TestReplicasRefuseAFollowUpWithoutItsRevocation(t *testing.T) {
 	c := newTestCluster(t)

@@ -2,7 +2,6 @@ package governance
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"arbiter/protocol"
@@ -67,7 +66,7 @@ func predictIntendedOutcome(revocation *protocol.Revocation, rules *protocol.Rul
 // would remove again. If action has a change, it must derive from GetFutureParameters.
 //
 // A revocation is urgent, so action stays as it is if the cluster would refuse the result, such as a change that
-// names a revoked treasury. ListWarnings then names what is lost, and PlanFollowUps repeats it if possible.
+// names a revoked treasury. ListWarnings then names what is lost.
 func (c *Cluster) KeepPendingChanges(action *protocol.Governance) {
 	if action.Revoke == nil {
 		return
@@ -83,18 +82,7 @@ func (c *Cluster) KeepPendingChanges(action *protocol.Governance) {
 	}
 	actual := predictOutcome(action, &c.Rules)
 	isNeeded := completed.WithoutVanguards || clearVacantRoles(*completed.Change).Hash() != actual.parameters.Hash()
-	if isNeeded && c.Rules.RuleVersion >= protocol.RuleVersion3 && completed.Validate(&c.Domain.Genesis) == nil {
+	if isNeeded && completed.Validate(&c.Domain.Genesis) == nil {
 		*action = completed
 	}
-}
-
-// CheckFallbackWindow refuses a revocation that ends the fallback window, as that of the last vanguard does under rule
-// version 2. Released rules cannot change, and that version can appoint a successor in the same action.
-func (c *Cluster) CheckFallbackWindow(action *protocol.Governance) error {
-	if action.Revoke == nil || c.Rules.RuleVersion >= protocol.RuleVersion3 || !c.Rules.RequiresEndorsement() ||
-		len(action.Revoke.ApplyTo(&c.Rules.Parameters).Vanguards) > 0 {
-		return nil
-	}
-	return errors.New("under rule version 2, revoking the last vanguard lets a lone wrong claim resolve after one " +
-		"window: pass --compromised with --add-vanguards ADDRESS, or first appoint another vanguard with a change")
 }

@@ -11,7 +11,6 @@ import (
 
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/tournament"
-	"arbiter/internal/tournament/tournamenttest"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
 )
@@ -99,14 +98,9 @@ func TestAppointedKeyOutlastsAPendingChange(t *testing.T) {
 func TestPendingChangeNeverBlocksARevocation(t *testing.T) {
 	c := newTestCluster(t)
 	c.submitAction(c.draftChange(raiseBond))
-	for key, ruleVersion := range map[protocol.Address]protocol.Uint64{
-		c.Domain.Treasury: protocol.LatestRuleVersion, c.keys.Guardian.Address(): protocol.RuleVersion2,
-	} {
-		c.Rules.RuleVersion = ruleVersion
-		action, warnings := c.draftRevocation(protocol.Revocation{Keys: []protocol.Address{key}})
-		assert.Nil(t, action.Change)
-		assert.Contains(t, warnings, "must set bond again: 1000 wei -> 2000 wei")
-	}
+	action, warnings := c.draftRevocation(protocol.Revocation{Keys: []protocol.Address{c.Domain.Treasury}})
+	assert.Nil(t, action.Change)
+	assert.Contains(t, warnings, "must set bond again: 1000 wei -> 2000 wei")
 }
 
 func TestChangeIsComparedWithTheOneThatItReplaces(t *testing.T) {
@@ -140,26 +134,4 @@ func TestFileWarnsThatARevokedVoterKeepsSigning(t *testing.T) {
 	assert.Contains(t, string(text), "keeps signing certificates")
 	_, err = governance.LoadFile(path, c.Domain)
 	assert.NoError(t, err)
-}
-
-func TestRevocationMustKeepTheFallbackWindowUnderVersion2(t *testing.T) {
-	revoked := []protocol.Address{vanguard}
-	for _, version := range []protocol.Uint64{protocol.RuleVersion2, protocol.RuleVersion3} {
-		for _, revocation := range []protocol.Revocation{
-			{Keys: revoked},
-			{Keys: revoked, Compromised: true},
-			{Keys: revoked, Compromised: true, Vanguards: []protocol.Address{{8}}},
-			{Keys: []protocol.Address{{9}}},
-		} {
-			a := tournamenttest.NewArbiter(t, 1, 1000, protocoltest.WithLatestRules, func(genesis *protocol.Genesis) {
-				genesis.RuleVersion, genesis.Vanguards = version, revoked
-			})
-			action := &protocol.Governance{Number: 1, Revoke: &revocation}
-			err := (&governance.Cluster{Domain: a.Domain, Rules: a.Machine.GetRules()}).CheckFallbackWindow(action)
-
-			require.NoError(t, a.SubmitSigned(a.SignGovernance(*action)).Err)
-			rules := a.Machine.GetRules()
-			assert.Equal(t, rules.RequiresEndorsement(), err == nil, "version %d, %+v", version, revocation)
-		}
-	}
 }

@@ -41,7 +41,7 @@ func ListWarnings(action *protocol.Governance, rules *protocol.Rules) (warnings 
 	result := clearVacantRoles(predicted.parameters)
 	switch {
 	case len(result.Vanguards) > 0 || !rules.RequiresEndorsement():
-	case !predicted.requiresEndorsement || rules.RuleVersion < protocol.RuleVersion3:
+	case !predicted.requiresEndorsement:
 		warnings = append(warnings, "no vanguard remains, so a lone wrong claim will resolve after one window")
 	default:
 		warnings = append(warnings, "no vanguard remains, so each epoch needs a validity proof or the fallback window")

@@ -1,7 +1,9 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/node"
+	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/config"
@@ -22,7 +25,7 @@ import (
 	"arbiter/protocol"
 )
 
-// upgradingCluster has rule version 2, because its lost voters never run.
+// upgradingCluster has a genesis of rule version 2, and voters that never run.
 type upgradingCluster struct {
 	t       *testing.T
 	ctx     context.Context
@@ -74,8 +77,8 @@ func (c *upgradingCluster) loadState() (*Reconciler, *governance.Cluster) {
 	var cluster *governance.Cluster
 	require.NoError(c.t, service.WaitUntil(c.ctx, rolluptest.PollInterval, func() error {
 		cluster, err = governance.FetchCluster(c.ctx, c.arbiter)
-		if err == nil && len(cluster.ListOutdatedVoters()) > len(c.lost) {
-			return fmt.Errorf("the replica has not reached %v", cluster.ListOutdatedVoters())
+		if err == nil && cluster.Rules.RuleVersion < protocol.RuleVersion4 {
+			return fmt.Errorf("the rule version is still %d", cluster.Rules.RuleVersion)
 		}
 		return err
 	}))
@@ -87,7 +90,13 @@ func (c *upgradingCluster) replaceHost(voter *deployment.Instance) {
 	require.NoError(c.t, err)
 }
 
-// submitDraft makes the steps of `governance draft --deployment`, `governance sign` and the start of `apply`.
+func (c *upgradingCluster) newAdmin(reconciler *Reconciler, cluster *governance.Cluster) replica.Admin {
+	operator, err := c.files.GetOperatorTLS().Load(pki.RoleOperator)
+	require.NoError(c.t, err)
+	return (&application{Reconciler: reconciler, cluster: cluster, operator: operator}).newAdmin()
+}
+
+// submitDraft makes the steps of `governance draft --deployment`, `governance sign` and the removals of `apply`.
 func (c *upgradingCluster) submitDraft(reconciler *Reconciler, cluster *governance.Cluster) {
 	action, err := reconciler.Draft(cluster, false)
 	require.NoError(c.t, err)
@@ -98,13 +107,19 @@ func (c *upgradingCluster) submitDraft(reconciler *Reconciler, cluster *governan
 		require.NoError(c.t, err)
 		action.Signatures = append(action.Signatures, governor.SignDigest(c.files.Domain.HashGovernance(action)))
 	}
-	options := ApplyOptions{ReportProgress: func(line string) { c.t.Log(line) }}
-	require.NoError(c.t, reconciler.RemoveLostVoters(c.ctx, action, options))
 	_, err = c.arbiter.SignAndSubmit(c.ctx, protocol.GenerateSigner(), &protocol.Submission{Governance: action})
 	require.NoError(c.t, err)
-	_, cluster = c.loadState()
+	admin := c.newAdmin(reconciler, cluster)
+	for _, voter := range c.lost {
+		require.NoError(c.t, service.WaitUntil(c.ctx, retryInterval, func() error {
+			_, removalError := admin.Remove(c.ctx, voter.Name)
+			if _, cluster = c.loadState(); slices.Contains(cluster.ListSigners(), voter.Signer) {
+				return cmp.Or(removalError, errors.New("the voter is still listed"))
+			}
+			return nil
+		}))
+	}
 	require.Equal(c.t, listSigners(c.remaining), cluster.ListSigners())
-	require.Len(c.t, cluster.Members, len(c.remaining))
 	require.NoError(c.t, reconciler.checkApproved(cluster))
 }
 
@@ -112,14 +127,11 @@ func TestLostNonVoterDoesNotBlockItsHostsReplacementUnderRuleVersion2(t *testing
 	c := startUpgradingCluster(t, 3, 1)
 	added, err := c.files.AddNonVotingNode(c.lost[0].Host)
 	require.NoError(t, err)
-	reconciler, cluster := c.loadState()
-	run := &application{Reconciler: reconciler, cluster: cluster}
-	run.operator, err = c.files.GetOperatorTLS().Load(pki.RoleOperator)
-	require.NoError(t, err)
+	admin := c.newAdmin(c.loadState())
 	member := added.GetMember()
 	member.IsNonVoting = true
 	require.NoError(t, service.WaitUntil(c.ctx, retryInterval, func() error {
-		_, err := run.newAdmin().Add(c.ctx, member)
+		_, err := admin.Add(c.ctx, member)
 		return err
 	}))
 
@@ -130,15 +142,9 @@ func TestLostNonVoterDoesNotBlockItsHostsReplacementUnderRuleVersion2(t *testing
 func TestTwoLostVotersOfFiveAreReplacedUnderRuleVersion2(t *testing.T) {
 	c := startUpgradingCluster(t, 5, 2)
 	c.replaceHost(c.lost[0])
-	reconciler, cluster := c.loadState()
-	action, err := reconciler.Draft(cluster, false)
-	require.NoError(t, err)
-	action.Number = 1
-	require.ErrorContains(t, cluster.CheckAction(action), c.lost[1].Name, "apply would wait until its timeout")
-
 	c.replaceHost(c.lost[1])
-	reconciler, cluster = c.loadState()
-	_, err = reconciler.Draft(cluster, false)
+	reconciler, cluster := c.loadState()
+	_, err := reconciler.Draft(cluster, false)
 	require.ErrorContains(t, err, "add --signers "+c.remaining[0].Signer.Hex())
 	for _, invalid := range [][]*deployment.Instance{c.remaining[:2], slices.Concat(c.lost[:1], c.remaining)} {
 		reconciler.RemainingSigners = listSigners(invalid)

@@ -81,21 +81,6 @@ func TestTicketHasTheTimeOfTheServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { require.True(t, priority.NewVerifier("secret").AcceptCredential(ticket)) })
 }
 
-// Arbiter 2 refuses an unknown credential, and the third serves it without priority.
-func TestServerOfAnEarlierReleaseIsUsedWithoutTheToken(t *testing.T) {
-	for _, unknownStatus := range []int{http.StatusForbidden, http.StatusOK} {
-		server := startServer(t, func(writer http.ResponseWriter, credential string) {
-			if credential != "" {
-				writer.WriteHeader(unknownStatus)
-			}
-		})
-		for range 2 {
-			status, _ := server.sendRequest(t)
-			assert.Equal(t, http.StatusOK, status)
-		}
-	}
-}
-
 func TestRedirectDoesNotRevealTheToken(t *testing.T) {
 	var isRedirected atomic.Bool
 	server := startServer(t, func(writer http.ResponseWriter, _ string) {

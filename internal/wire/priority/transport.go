@@ -37,21 +37,6 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if seconds, err := strconv.ParseInt(response.Header.Get(TimeHeader), 10, 64); err == nil {
 		t.clockOffsets.Store(request.URL.Host, time.Unix(seconds, 0).Sub(startTime))
-	} else if response.StatusCode == http.StatusForbidden && (request.Body == nil || request.GetBody != nil) {
-		// Arbiter 2 refuses a ticket before it acts on the request.
-		_ = response.Body.Close()
-		return t.repeatAsPublic(request, path)
 	}
 	return response, nil
-}
-
-func (t *Transport) repeatAsPublic(request *http.Request, path string) (_ *http.Response, err error) {
-	repeated := request.Clone(request.Context())
-	repeated.URL.Path = path
-	if request.Body != nil {
-		if repeated.Body, err = request.GetBody(); err != nil {
-			return nil, err
-		}
-	}
-	return t.Next.RoundTrip(repeated)
 }

@@ -131,10 +131,8 @@ func (x *Member) GetNonVoting() bool {
 }
 
 type MemberName struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// In a removal under rule version 2, the signed governance action that approves it, in the JSON of the public API.
-	ApprovalJson  []byte `protobuf:"bytes,2,opt,name=approval_json,json=approvalJson,proto3" json:"approval_json,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,13 +172,6 @@ func (x *MemberName) GetName() string {
 		return x.Name
 	}
 	return ""
-}
-
-func (x *MemberName) GetApprovalJson() []byte {
-	if x != nil {
-		return x.ApprovalJson
-	}
-	return nil
 }
 
 type Certificate struct {
@@ -382,11 +373,10 @@ const file_node_replica_adminpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06signer\x18\x03 \x01(\fR\x06signer\x12\x1d\n" +
 	"\n" +
-	"non_voting\x18\x04 \x01(\bR\tnonVoting\"E\n" +
+	"non_voting\x18\x04 \x01(\bR\tnonVoting\"&\n" +
 	"\n" +
 	"MemberName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\rapproval_json\x18\x02 \x01(\fR\fapprovalJson\"%\n" +
+	"\x04name\x18\x01 \x01(\tR\x04nameJ\x04\b\x02\x10\x03\"%\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\fR\x06serial\"\xe7\x01\n" +
 	"\n" +

@@ -14,44 +14,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Release is an earlier version, which has the rule versions up to its number.
-type Release struct {
-	Number int
-	commit string
-}
+// previousCommit is arbiter 4, the only earlier version whose programs may run beside this one.
+const previousCommit = "869c424e25195b976decdaa2f9e5039c3e288686"
 
-// Releases lists the earlier versions in order.
-var Releases = []Release{
-	{1, "41e94065d2bcac246f1d788608aeee897b72df12"},
-	{2, "dae5c980bfa0bc5af52ac4b479e18f430f5fdf2a"},
-	{3, "9c0ecdee172ef9ceb56066423afc099815951717"},
-}
-
-// GetRelease1Binary returns the arbiter binary of arbiter 1.
-func GetRelease1Binary(t testing.TB) string { return Releases[0].getBinary(t) }
-
-// GetRelease2Binary returns the arbiter binary of arbiter 2.
-func GetRelease2Binary(t testing.TB) string { return Releases[1].getBinary(t) }
-
-// GetRelease3Binary returns the arbiter binary of arbiter 3.
-func GetRelease3Binary(t testing.TB) string { return Releases[2].getBinary(t) }
-
-func (r Release) getBinary(t testing.TB) string {
-	path, err := r.BuildBinary(t.Context(), io.Discard)
+// GetPreviousBinary returns the result of BuildPreviousBinary.
+func GetPreviousBinary(t testing.TB) string {
+	path, err := BuildPreviousBinary(t.Context(), io.Discard)
 	require.NoError(t, err)
 	return path
 }
 
-// BuildBinary returns the path in the variable ARBITER_RELEASE_<Number>_BINARY. If that is unset, it builds the release
-// from the repository's history, once, into the user's cache directory.
-func (r Release) BuildBinary(ctx context.Context, progress io.Writer) (string, error) {
-	variable := fmt.Sprintf("ARBITER_RELEASE_%d_BINARY", r.Number)
+// BuildPreviousBinary returns the path in the variable ARBITER_PREVIOUS_BINARY. If that is unset, it builds the
+// previous version from the repository's history, once, into the user's cache directory.
+func BuildPreviousBinary(ctx context.Context, progress io.Writer) (string, error) {
+	const variable = "ARBITER_PREVIOUS_BINARY"
 	if path := os.Getenv(variable); path != "" {
 		return path, nil
 	}
-	path, err := buildCommit(ctx, r.commit, progress)
+	path, err := buildCommit(ctx, previousCommit, progress)
 	if err != nil {
-		return "", fmt.Errorf("release %d needs a clone with the full history, or %s: %w", r.Number, variable, err)
+		return "", fmt.Errorf("the previous version needs a clone with the full history, or %s: %w", variable, err)
 	}
 	return path, nil
 }
