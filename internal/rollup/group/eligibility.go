@@ -15,7 +15,7 @@ import (
 )
 
 // The host cannot tell a rolled-back volume from a crash unless it reaches a peer that saw the later state. The seals
-// are a second witness: a majority had stored each sealed block. So from the opening of its log until it has caught up
+// are a second record: a majority had stored each sealed block. So from the opening of its log until it has caught up
 // with a majority, a node elects and follows only a log with the last sealed block. A majority that lacks it
 // includes a rolled-back member, so it elects nobody, and waits for the member with the block.
 //
@@ -79,8 +79,8 @@ func (m *memberStatuses) cloneStatuses() map[string]*grouppb.Status {
 	return statuses
 }
 
-// needsWitness reports whether the log may have been rolled back. The creator of a log had the best available copy.
-func (l *Log) needsWitness() bool {
+// mayBeRolledBack reports whether the log may have been rolled back. The creator of a log had the best available copy.
+func (l *Log) mayBeRolledBack() bool {
 	_, err := l.host.GetServingIncarnation()
 	return err != nil && !l.isCreator.Load() && l.name != loneName
 }
@@ -94,14 +94,14 @@ func (l *Log) listCandidates() []string {
 	return names
 }
 
-// watchWitnesses supplies checkCandidate until ctx ends. A silent member delays no request to another.
-func (l *Log) watchWitnesses(ctx context.Context) error {
+// watchMemberStatuses supplies checkCandidate until ctx ends. A silent member delays no request to another.
+func (l *Log) watchMemberStatuses(ctx context.Context) error {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	var pendingNames sync.Map
 	for service.Sleep(ctx, retryInterval) {
-		if !l.needsWitness() {
-			l.witnesses.byName.Clear()
+		if !l.mayBeRolledBack() {
+			l.statuses.byName.Clear()
 			continue
 		}
 		for _, name := range l.listCandidates() {
@@ -110,7 +110,7 @@ func (l *Log) watchWitnesses(ctx context.Context) error {
 					defer pendingNames.Delete(name)
 					ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 					defer cancel()
-					l.witnesses.setStatus(name, l.requestStatus(ctx, name))
+					l.statuses.setStatus(name, l.requestStatus(ctx, name))
 				})
 			}
 		}
@@ -138,7 +138,7 @@ func (l *Log) canFollow(leaderID uint64) bool {
 		return true
 	}
 	readyCount := 0
-	for name, status := range l.witnesses.cloneStatuses() {
+	for name, status := range l.statuses.cloneStatuses() {
 		if name != l.name && status.GetReady() && status.GetVoting() {
 			readyCount++
 		}
@@ -148,14 +148,14 @@ func (l *Log) canFollow(leaderID uint64) bool {
 
 // checkCandidate returns nil if this node may help to elect the named one.
 func (l *Log) checkCandidate(name string) error {
-	if !l.needsWitness() {
+	if !l.mayBeRolledBack() {
 		return nil
 	}
-	statuses := l.witnesses.cloneStatuses()
+	statuses := l.statuses.cloneStatuses()
 	seals := l.options.GetSeals()
 	isSealKnown := seals != nil
 	if !isSealKnown {
-		if l.witnesses.getContactDuration(name) < sealTimeout {
+		if l.statuses.getContactDuration(name) < sealTimeout {
 			return errSealUnknown
 		}
 		seals = &Seals{SealedBlock: l.options.GetReportedBlock()}

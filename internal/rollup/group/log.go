@@ -96,7 +96,7 @@ type Log struct {
 	// lastBlock is a recent result of readLastBlock.
 	lastBlock atomic.Uint64
 	openedAt  time.Time
-	witnesses memberStatuses
+	statuses  memberStatuses
 	callers   foreignCallers
 }
 
@@ -147,7 +147,7 @@ func (l *Log) Run(ctx context.Context, listener net.Listener) error {
 		return l.host.Run(ctx, l.maintainMembership)
 	}
 	return l.host.Run(ctx, l.maintainMembership,
-		l.watchLastBlock, l.watchWitnesses,
+		l.watchLastBlock, l.watchMemberStatuses,
 		func(ctx context.Context) error { return l.serveCalls(ctx, listener) })
 }
 
