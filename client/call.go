@@ -15,9 +15,11 @@ const (
 	submissionWorkTime = time.Millisecond
 )
 
+func (c *Client) canHedge() bool { return !c.selector.isSingleAttempt && len(c.urls) > 1 }
+
 // startHedgeTimer returns the channel on which an attempt stalls although its replica is not silent, or nil.
 func (c *Client) startHedgeTimer(workTime time.Duration) <-chan time.Time {
-	if c.options.GetHedgeDelay == nil || c.selector.isSingleAttempt || len(c.urls) == 1 {
+	if c.options.GetHedgeDelay == nil || !c.canHedge() {
 		return nil
 	}
 	return time.After(c.options.GetHedgeDelay() + workTime)
@@ -44,7 +46,7 @@ func callMethod[T any](
 	}
 	links, workTime := c.selectPool(method)
 	startAttempt := func(used *link) waitFunc[T] {
-		call := used.sendRequest(encode)
+		call := used.sendRequest(c.canHedge(), encode)
 		hedge := c.startHedgeTimer(workTime)
 		return func(ctx context.Context) (T, error) {
 			var zero T

@@ -56,8 +56,9 @@ type Options struct {
 	Identity protocol.DigestSigner
 	// TLS configures https and wss endpoints. If it is nil, the system's root certificates are used.
 	TLS *tls.Config
-	// FailoverTimeout is how long a replica may be silent before the client tries the next one as well.
-	// Streams request three heartbeats per timeout.
+	// FailoverTimeout is the longest time for which a replica may be silent before the client tries the next one as
+	// well. A dial waits a fifth of it, and so does a call to a replica whose round trips have been short.
+	// Streams wait all of it, and request three heartbeats per timeout.
 	FailoverTimeout time.Duration
 	// GetHedgeDelay, if set, returns how long a call waits for a replica that is not silent before the client tries the
 	// next one as well. A page of a list waits 100 ms longer, and SubmitAll 1 ms longer for each submission.

@@ -43,7 +43,7 @@ func newDeployment(options Options, urls []string) *deployment {
 	return d
 }
 
-// getCheckInterval returns the interval of heartbeats, and the time after which a dial is hedged.
+// getCheckInterval returns the interval of heartbeats, and the time after which a dial is repeated.
 func (d *deployment) getCheckInterval() time.Duration {
 	return d.options.FailoverTimeout / checksPerTimeout
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -159,5 +160,48 @@ func TestRejectionIsInconclusiveWhileACopyCanStillAct(t *testing.T) {
 
 	direct := nodetest.OpenClient(t, client.Options{Endpoints: []string{chain.URL}, FailoverTimeout: time.Minute})
 	_, err := direct.Submit(ctx, chain.SignSeal(3))
+	require.Equal(t, protocol.ReasonSealOutOfOrder, protocol.GetReason(err))
+}
+
+// blockFirstEndpoint returns a client whose connection to its first endpoint has fallen silent.
+func blockFirstEndpoint(
+	t *testing.T, chain *nodetest.Chain, secondURL string, failoverTimeout time.Duration,
+) (*client.Client, *tcpproxy.Proxy) {
+	proxy := requireValue(tcpproxy.Listen("127.0.0.1:0", strings.TrimPrefix(chain.URL, "http://")))
+	t.Cleanup(func() { _ = proxy.Close() })
+	c := nodetest.OpenClient(t, client.Options{
+		Endpoints: []string{"http://" + proxy.Address(), secondURL}, FailoverTimeout: failoverTimeout,
+	})
+	require.NoError(t, c.SingleAttempt(0).Connect(t.Context()))
+	proxy.SetBlocked(true)
+	return c, proxy
+}
+
+func TestCallToACloseReplicaIsHedgedBeforeASingleAttemptFails(t *testing.T) {
+	t.Parallel()
+	chain, ctx := nodetest.StartChain(t), newTestContext(t)
+	c, proxy := blockFirstEndpoint(t, chain, chain.URL, 15*time.Second)
+	singleErr := make(chan error)
+	go func() {
+		_, err := c.SingleAttempt(0).GetSummary(ctx)
+		singleErr <- err
+	}()
+	requireValue(c.Submit(ctx, chain.SignSeal(1)))
+	proxy.SetBlocked(false)
+	require.NoError(t, <-singleErr)
+}
+
+func TestRejectionOfAHedgedCopyWaitsForTheFirstCopy(t *testing.T) {
+	t.Parallel()
+	chain, isHedged := nodetest.StartChain(t), make(chan struct{})
+	reportHedge := sync.OnceFunc(func() { close(isHedged) })
+	second := startGateway(t, chain.URL, func(context.Context) { reportHedge() })
+	c, proxy := blockFirstEndpoint(t, chain, second, 15*time.Second)
+	go func() {
+		<-isHedged
+		proxy.SetDelay(300 * time.Millisecond) // The second copy is rejected first.
+		proxy.SetBlocked(false)
+	}()
+	_, err := c.Submit(newTestContext(t), chain.SignSeal(2))
 	require.Equal(t, protocol.ReasonSealOutOfOrder, protocol.GetReason(err))
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,16 +11,8 @@ import (
 	"arbiter/internal/wire/wsconn"
 )
 
-const (
-	// checksPerTimeout is the number of liveness checks, or of stream heartbeats, per failover timeout.
-	checksPerTimeout = 3
-	// slowCallDuration is the time after which a call stalls although its replica still answers probes.
-	slowCallDuration = 10 * time.Second
-
-	probeID = math.MaxInt64
-	// subscriptionID is the ID of a link's subscribe request, and equals that of a decoded notification.
-	subscriptionID = 0
-)
+// subscriptionID is the ID of a link's subscribe request, and equals that of a decoded notification.
+const subscriptionID = 0
 
 // errStalled means that the response is overdue. It can still arrive, so the caller may wait again.
 var errStalled = errors.New("timeout")
@@ -44,27 +35,26 @@ type link struct {
 	mutex sync.Mutex
 	// pending is nil once the link has closed.
 	pending map[uint64]pendingCall
-	// silentCheckCount counts checks instead of elapsed time, so that a paused client does not blame the replica.
-	silentCheckCount int
-	// checkedBytes is the number of received bytes at the last check.
-	checkedBytes     uint64
-	isCheckScheduled bool
+	liveness
 }
 
 type pendingCall struct {
 	// response receives errStalled at most once, and then the response.
-	response  chan jsonrpc.Response
-	sentAt    time.Time
+	response chan jsonrpc.Response
+	sentAt   time.Time
+	// canHedge means that the caller has another endpoint to try, so the call stalls before its link does.
+	canHedge  bool
 	isStalled bool
 }
 
 // encodeFunc returns the message of a request with the given ID.
 type encodeFunc func(id uint64) (wsconn.Message, error)
 
-func startLink(ctx context.Context, conn *wsconn.Conn, endpointIndex int, idleTimeout time.Duration) *link {
+func startLink(ctx context.Context, conn *wsconn.Conn, endpointIndex int, idleTimeout, roundTrip time.Duration) *link {
 	l := &link{
 		conn: conn, endpointIndex: endpointIndex, idleTimeout: idleTimeout,
 		notifications: make(chan jsonrpc.Response), pending: map[uint64]pendingCall{},
+		liveness: newLiveness(roundTrip),
 	}
 	l.lifetime, l.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(l.lifetime, l.failPendingCalls)
@@ -76,9 +66,9 @@ func (l *link) isClosed() bool { return l.lifetime.Err() != nil }
 func (l *link) isUsable() bool { return !l.isClosed() && !l.isStalled.Load() }
 
 // sendRequest queues one request. If that fails, the error is the response of the call.
-func (l *link) sendRequest(encode encodeFunc) pendingCall {
+func (l *link) sendRequest(canHedge bool, encode encodeFunc) pendingCall {
 	id := l.lastID.Add(1)
-	call := pendingCall{response: make(chan jsonrpc.Response, 2), sentAt: time.Now()}
+	call := pendingCall{response: make(chan jsonrpc.Response, 2), sentAt: time.Now(), canHedge: canHedge}
 	message, err := encode(id)
 	if err == nil && !l.registerCall(id, call) {
 		err = newUnreachableError(l.conn.RemoteAddr().String(), context.Cause(l.lifetime))
@@ -112,48 +102,8 @@ func (l *link) registerCall(id uint64, call pendingCall) bool {
 		return false
 	}
 	l.pending[id] = call
-	if !l.isCheckScheduled {
-		l.silentCheckCount = 0
-		l.scheduleCheck()
-	}
+	l.startChecks()
 	return true
-}
-
-func (l *link) scheduleCheck() {
-	l.isCheckScheduled = true
-	l.checkedBytes = l.conn.GetReceivedBytes()
-	time.AfterFunc(l.idleTimeout/checksPerTimeout, l.checkLiveness)
-}
-
-func (l *link) checkLiveness() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isCheckScheduled = false
-	if len(l.pending) == 0 {
-		return
-	}
-	if l.conn.GetReceivedBytes() != l.checkedBytes {
-		l.silentCheckCount = 0
-	}
-	l.silentCheckCount++
-	isSilent := l.silentCheckCount >= checksPerTimeout
-	l.isStalled.Store(isSilent)
-	if isSilent && l.attemptCount.Load() == 0 {
-		l.cancel(errors.New("the replica is silent"))
-		return
-	}
-	for id, call := range l.pending {
-		if !call.isStalled && (isSilent || time.Since(call.sentAt) > slowCallDuration) {
-			call.isStalled = true
-			l.pending[id] = call
-			call.response <- jsonrpc.Response{Err: newConnectionError(l.conn, errStalled)}
-		}
-	}
-	if !isSilent {
-		probe, _ := jsonrpc.EncodeRequest(probeID, "arbiter_ping") // It has no parameter.
-		l.conn.Send(wsconn.Message{Data: probe})
-	}
-	l.scheduleCheck()
 }
 
 func (l *link) deliverResponses() error {
@@ -162,7 +112,7 @@ func (l *link) deliverResponses() error {
 		switch {
 		case err != nil:
 			return err
-		case response.ID == probeID && response.Err != nil:
+		case response.ID == readinessProbeID && response.Err != nil:
 			return response.Err
 		case response.ID == subscriptionID && l.lastID.Load() > 0:
 			return errors.Join(errors.New("the replica sent a response without an ID"), response.Err)
@@ -172,6 +122,9 @@ func (l *link) deliverResponses() error {
 			case <-l.lifetime.Done():
 			}
 		default:
+			if response.ID == delayProbeID {
+				l.recordProbeDelay()
+			}
 			l.deliverResponse(response)
 		}
 	}

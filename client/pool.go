@@ -157,7 +157,7 @@ func (p *pool) finishDial(index int, dials *dialGroup, conn *wsconn.Conn, roundT
 	}
 	if err == nil {
 		idleTimeout := max(p.deployment.options.FailoverTimeout, checksPerTimeout*roundTrip)
-		p.newestLink = startLink(p.lifetime, conn, index, idleTimeout)
+		p.newestLink = startLink(p.lifetime, conn, index, idleTimeout, roundTrip)
 		target.links = append(slices.DeleteFunc(target.links, (*link).isClosed), p.newestLink)
 	}
 	dials.failure = err

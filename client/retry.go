@@ -95,7 +95,7 @@ func (o *operation[T]) repeatAttempts(ctx context.Context) (T, error) {
 // makeAttempt returns when an attempt has ended or stalled. index is the endpoint that it used.
 func (o *operation[T]) makeAttempt(ctx context.Context) (result T, index int, err error) {
 	index = o.selector.getIndex()
-	timeout := o.pool.deployment.getCheckInterval()
+	timeout := o.pool.deployment.options.FailoverTimeout / maxSpeedup
 	if o.selector.isSingleAttempt {
 		timeout = o.pool.deployment.options.FailoverTimeout
 	}

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +50,7 @@ func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submissi
 	batch := &submissionBatch{client: c, submissions: submissions, deliveries: make([]delivery, len(submissions))}
 	submit := operation[struct{}]{selector: c.selector, pool: c.mainPool, startAttempt: batch.startAttempt}
 	_, err := submit.run(ctx)
+	batch.concludeAttempts(ctx)
 	outcomes := make([]Outcome, len(submissions))
 	for index := range outcomes {
 		outcomes[index] = c.concludeDelivery(submissions[index], &batch.deliveries[index], err)
@@ -55,9 +58,13 @@ func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submissi
 	return outcomes
 }
 
+func (c *Client) hasFinalRejections(submission *protocol.Submission) bool {
+	return submission.HasFinalRejections() && c.hasSeenVersion5.Load()
+}
+
 // concludeDelivery returns the outcome of a delivery, given the unanswered copies of earlier calls.
 func (c *Client) concludeDelivery(submission *protocol.Submission, d *delivery, failure error) Outcome {
-	if d.isSettled && submission.HasFinalRejections() && c.hasSeenVersion5.Load() {
+	if d.isSettled && c.hasFinalRejections(submission) {
 		return d.outcome
 	}
 	outcome := d.getOutcome(failure)
@@ -86,6 +93,20 @@ type submissionBatch struct {
 	mutex sync.Mutex
 	// deliveries has the indexes of submissions.
 	deliveries []delivery
+	// attempts belongs to the goroutine of SubmitAll.
+	attempts []*submissionAttempt
+}
+
+// submissionAttempt is one copy of each unsettled submission, on one link.
+type submissionAttempt struct {
+	batch *submissionBatch
+	used  *link
+	hedge <-chan time.Time
+	// calls[n] is the copy of submissions[indexes[n]]. Both hold only the unanswered copies.
+	calls   []pendingCall
+	indexes []int
+	// failure is the first one that needs another attempt.
+	failure error
 }
 
 type delivery struct {
@@ -96,39 +117,69 @@ type delivery struct {
 	mayBeSaved bool
 }
 
-// startAttempt sends the unsettled submissions. The attempt fails with the first failure that needs another attempt.
+// startAttempt sends the unsettled submissions.
 func (b *submissionBatch) startAttempt(used *link) waitFunc[struct{}] {
-	indexes := b.listUnsettled()
-	calls := make([]pendingCall, len(indexes))
-	for position, index := range indexes {
-		calls[position] = used.sendRequest(func(id uint64) (wsconn.Message, error) {
+	attempt := &submissionAttempt{batch: b, used: used, indexes: b.listUnsettled()}
+	attempt.calls = make([]pendingCall, len(attempt.indexes))
+	for position, index := range attempt.indexes {
+		attempt.calls[position] = used.sendRequest(b.client.canHedge(), func(id uint64) (wsconn.Message, error) {
 			data, err := jsonrpc.EncodeBinarySubmit(id, b.submissions[index])
 			return wsconn.Message{Data: data, IsBinary: true}, err
 		})
 	}
-	hedge := b.client.startHedgeTimer(time.Duration(len(calls)) * submissionWorkTime)
-	var failure error
-	answeredCount := 0
-	return func(ctx context.Context) (struct{}, error) {
-		for ; answeredCount < len(calls); answeredCount++ {
-			data, err := used.waitForResult(ctx, calls[answeredCount], hedge)
-			if errors.Is(err, errStalled) {
-				return struct{}{}, err
-			}
-			answer := delivery{mayBeSaved: err == nil || isOutcomeUnknown(err)}
-			if err == nil {
-				err = decodeResult(data, &answer.outcome.Result)
-			}
-			answer.outcome.Err = err
-			if failure == nil && !isFinal(err) {
-				failure = err
-			}
-			// A rejection that follows a transient failure can be its consequence.
-			answer.isSettled = err == nil || failure == nil
-			b.recordAnswer(indexes[answeredCount], &answer)
+	attempt.hedge = b.client.startHedgeTimer(time.Duration(len(attempt.calls)) * submissionWorkTime)
+	b.attempts = append(b.attempts, attempt)
+	return attempt.waitForAnswers
+}
+
+// waitForAnswers may be called again after errStalled, and after ctx has ended.
+func (a *submissionAttempt) waitForAnswers(ctx context.Context) (struct{}, error) {
+	for ; len(a.calls) > 0; a.calls, a.indexes = a.calls[1:], a.indexes[1:] {
+		data, err := a.used.waitForResult(ctx, a.calls[0], a.hedge)
+		if errors.Is(err, errStalled) {
+			return struct{}{}, err
 		}
-		return struct{}{}, failure
+		if err != nil && errors.Is(err, ctx.Err()) {
+			return struct{}{}, cmp.Or(a.failure, err)
+		}
+		answer := delivery{mayBeSaved: err == nil || isOutcomeUnknown(err)}
+		if err == nil {
+			err = decodeResult(data, &answer.outcome.Result)
+		}
+		answer.outcome.Err = err
+		if a.failure == nil && !isFinal(err) {
+			a.failure = err
+		}
+		// A rejection that follows a transient failure can be its consequence.
+		answer.isSettled = err == nil || a.failure == nil
+		a.batch.recordAnswer(a.indexes[0], &answer)
 	}
+	return struct{}{}, a.failure
+}
+
+// concludeAttempts records the copies that stay unanswered, once no attempt runs. One that would make a rejection
+// inconclusive gets the whole FailoverTimeout, unless the caller has chosen an earlier result with GetHedgeDelay.
+func (b *submissionBatch) concludeAttempts(ctx context.Context) {
+	options := &b.client.options
+	for _, attempt := range b.attempts {
+		if options.GetHedgeDelay == nil && slices.ContainsFunc(attempt.indexes, b.dependsOnOtherCopies) {
+			ctx, cancel := context.WithDeadline(ctx, attempt.calls[0].sentAt.Add(options.FailoverTimeout))
+			for len(attempt.calls) > 0 && ctx.Err() == nil {
+				_, _ = attempt.waitForAnswers(ctx) // It records each answer.
+			}
+			cancel()
+		}
+		for _, index := range attempt.indexes {
+			b.deliveries[index].mayBeSaved = true
+		}
+	}
+}
+
+// dependsOnOtherCopies reports whether a submission has a rejection that holds only if its other copies are rejected.
+func (b *submissionBatch) dependsOnOtherCopies(index int) bool {
+	d := &b.deliveries[index]
+	return d.isSettled && d.outcome.Err != nil && !d.mayBeSaved && !isPermanentRejection(d.outcome.Err) &&
+		!b.client.hasFinalRejections(b.submissions[index])
 }
 
 func (b *submissionBatch) listUnsettled() (indexes []int) {

@@ -30,7 +30,7 @@ type Config struct {
 	MaxConnections          int                `toml:"max_connections" comment:"Connections that the public API keeps open."`
 	PublicBandwidthMbps     int                `toml:"public_bandwidth_mbps" comment:"Mbit/s that clients may use in each direction. Keep it below half of a link that Raft shares."`
 	PeerListen              string             `toml:"peer_listen" comment:"host:port for other replicas and for operators, with mutual TLS."`
-	ElectionTimeout         config.Duration    `toml:"election_timeout" comment:"Silence after which a leader is replaced. Keep it above six round trips, and equal on all replicas."`
+	ElectionTimeout         config.Duration    `toml:"election_timeout" comment:"Longest silence before a leader is replaced. Up to 500ms, close replicas without delays wait only 150ms. Keep it above six round trips, and equal on all replicas."`
 	AbsentVoters            []string           `toml:"absent_voters,omitempty" comment:"Voters that have never been started, and for which the first start of a new cluster does not wait."`
 	Governors               []protocol.Address `toml:"governors,omitempty" comment:"First governors of a deployment that has none. They are appointed once every replica names the same ones."`
 	GovernorThreshold       uint64             `toml:"governor_threshold,omitempty" comment:"Signatures that a change needs from those governors."`

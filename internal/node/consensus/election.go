@@ -36,9 +36,8 @@ type elector struct {
 	electionTimeout time.Duration
 	view            *leaderView
 	canCampaign     func() bool
+	silence         *silenceDetector
 
-	// silentTickCount counts the ticks since the last message of a leader.
-	silentTickCount int
 	// campaignAt is when a replica that knows no leader starts its next pre-vote.
 	campaignAt time.Duration
 	// voteEndsAt is when the current term's vote has failed, apart from the time that the disks take. It can be 0.
@@ -52,7 +51,7 @@ type elector struct {
 	lastLedTerm, lastOwnTerm uint64
 }
 
-func (e *elector) getTickInterval() time.Duration { return e.electionTimeout / electionTicks }
+func (e *elector) getTickInterval() time.Duration { return e.silence.getTickInterval() }
 
 // getRoundTrip returns the round-trip time to the most distant voter.
 func (e *elector) getRoundTrip() time.Duration {
@@ -63,7 +62,7 @@ func (e *elector) getRoundTrip() time.Duration {
 func (e *elector) observeMessage(message *raftpb.Message) {
 	kind := message.GetType()
 	if (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && message.GetTerm() >= e.node.status.GetTerm() {
-		e.silentTickCount = 0
+		e.silence.observeLeader(e.node.now, message.GetFrom())
 	}
 	if kind == raftpb.MsgVote {
 		e.orderRivals(message)
@@ -91,13 +90,14 @@ func (e *elector) orderRivals(request *raftpb.Message) {
 }
 
 func (e *elector) tick() {
-	e.silentTickCount++
-	if e.silentTickCount > electionTicks {
+	timeout := e.silence.getTimeout(e.node.now, roundTripFactor*e.getRoundTrip()+e.disk.getSyncTimeoutMargin())
+	e.metrics.SilenceTimeout.Store(int64(timeout))
+	if e.silence.countTick(timeout) {
 		e.forgetLeader(e.node.status.Lead)
 	}
 }
 
-// forgetLeader starts an election if the peer is the leader. It is called after an election timeout, when the leader
+// forgetLeader starts an election if the peer is the leader. It is called after a silence, when the leader
 // steps down or is dismissed, and when its connection closes, as that of a killed process does at once.
 func (e *elector) forgetLeader(peerID uint64) {
 	node := e.node
@@ -148,7 +148,7 @@ func (e *elector) recordLeader() {
 	if node.isLeader() {
 		e.lastOwnTerm = term
 	}
-	e.silentTickCount = 0
+	e.silence.tickCount = 0
 	e.metrics.LeaderChangeCount.Add(1)
 	if leader := node.getApplied().Members.FindMember(node.status.Lead); leader != nil {
 		e.logger.Info("leader elected", "leader", leader.Name, "term", term)
@@ -193,6 +193,7 @@ func (e *elector) postponeCampaign(delay time.Duration) {
 
 // ignorePreVote reports whether request crossed this replica's own pre-vote, and has an equal log and a higher ID.
 // Granting both would split the vote. The precedence expires, because this replica may be unable to reach a majority.
+// It also repeats that pre-vote if request has a shorter log, which Raft refuses.
 func (e *elector) ignorePreVote(request *raftpb.Message) bool {
 	node := e.node
 	status := node.raw.BasicStatus()
@@ -200,13 +201,13 @@ func (e *elector) ignorePreVote(request *raftpb.Message) bool {
 	switch {
 	case status.RaftState != raft.StatePreCandidate, request.GetTerm() != status.GetTerm()+1:
 		return false
-	case request.GetFrom() < node.id, node.now-e.leaderKnownAt > e.electionTimeout:
+	case node.now-e.leaderKnownAt > e.electionTimeout, !node.hasDurableEntry(request.GetIndex(), request.GetLogTerm()):
 		return false
-	case request.GetIndex() != lastIndex, !node.hasDurableEntry(lastIndex, request.GetLogTerm()):
+	case request.GetIndex() == lastIndex && request.GetFrom() < node.id:
 		return false
 	}
 	e.campaignAt = node.now // The sender may have ignored the last pre-vote while it still had a leader.
-	return true
+	return request.GetIndex() == lastIndex
 }
 
 // postponeStepDown keeps a leader whose majority has been silent for less than one of that majority's slow fsyncs. An

@@ -34,9 +34,10 @@ import (
 )
 
 const (
-	testTimeout         = time.Minute
-	pollInterval        = 5 * time.Millisecond
-	testElectionTimeout = 500 * time.Millisecond
+	testTimeout            = time.Minute
+	pollInterval           = 5 * time.Millisecond
+	testElectionTimeout    = 500 * time.Millisecond
+	testMinElectionTimeout = 150 * time.Millisecond
 )
 
 var countKey = []byte("count")
@@ -160,7 +161,8 @@ func (c *testCluster) addNode() *testNode {
 	n.socket = c.network.Bind()
 	n.member = membership.Member{Name: name, Address: n.socket.Address()}
 	n.settings = Options{
-		Name: name, DataDir: c.TempDir(), ElectionTimeout: testElectionTimeout, OpenMachine: openCounter,
+		Name: name, DataDir: c.TempDir(), OpenMachine: openCounter,
+		MinElectionTimeout: testMinElectionTimeout, ElectionTimeout: testElectionTimeout,
 		GetRevokedCertificates: func() []protocol.Hash { return nil }, Dialer: c.network.Dial,
 		ClientTLS: func(peer string) *tls.Config {
 			return n.identity.NewClientConfig(pki.RoleReplica, peer)

@@ -77,10 +77,12 @@ type Options struct {
 	// AbsentVoters names the voters for which the first start of an initial data directory does not wait.
 	AbsentVoters []string
 	// ClientTLS returns a new configuration that verifies the named peer.
-	ClientTLS       func(name string) *tls.Config
-	ElectionTimeout time.Duration
-	Retention       storage.Retention
-	Logger          *slog.Logger
+	ClientTLS func(name string) *tls.Config
+	// A silent leader is replaced after MinElectionTimeout if the members are close and have had no delays, and
+	// otherwise after up to ElectionTimeout. Heartbeats have an interval of a tenth of ElectionTimeout.
+	MinElectionTimeout, ElectionTimeout time.Duration
+	Retention                           storage.Retention
+	Logger                              *slog.Logger
 	// MetricPrefix starts the name of Metrics.SyncSeconds.
 	MetricPrefix string
 	// MaxRuleVersion and GovernorsHash are reported to the peers.
@@ -123,6 +125,8 @@ type Metrics struct {
 	RecoveryCount           atomic.Uint64
 	DivergenceCount         atomic.Uint64
 	SyncSeconds             prometheus.Histogram
+	// SilenceTimeout is the time.Duration for which this member, as a follower, last allowed its leader to be silent.
+	SilenceTimeout atomic.Int64
 }
 
 // Host is one member of a group. It is safe for concurrent use.

@@ -68,6 +68,7 @@ func newLoop(n *Incarnation) (*loop, error) {
 	l.elector = &elector{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
 		electionTimeout: d.options.ElectionTimeout, view: n.view, canCampaign: d.options.CanCampaign,
+		silence:       newSilenceDetector(node.now, d.options.MinElectionTimeout, d.options.ElectionTimeout),
 		leaderKnownAt: node.now, // Voters that start together need the precedence of ignorePreVote too.
 	}
 	l.slowLeader = &slowLeaderDetector{
@@ -135,6 +136,7 @@ func (l *loop) runIterations(ctx context.Context) {
 }
 
 func (l *loop) step(message *raftpb.Message) {
+	l.elector.silence.observeSender(l.node.now, message.GetFrom())
 	switch kind := message.GetType(); {
 	case l.failure != nil, l.dropsPeerMessages && !l.isReleasedBySync(message):
 		return
@@ -200,6 +202,7 @@ func (l *loop) isReleasedBySync(message *raftpb.Message) bool {
 
 func (l *loop) tick() {
 	now := l.node.now
+	l.elector.silence.observeTick(now)
 	disk := l.disk
 	disk.updateSyncTimeoutMargin(now)
 	diskErr := disk.checkDisk(now)

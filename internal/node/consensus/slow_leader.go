@@ -149,8 +149,8 @@ func (d *slowLeaderDetector) addDelay(latency time.Duration) bool {
 	d.peakLatency = max(d.peakLatency, latency)
 	d.delay = min(d.delay+min(latency, now-d.countedUntil), timeout)
 	d.countedUntil = now
-	// The election timeout remains the limit for a leader that sends nothing.
-	return d.delay == timeout || (d.delay >= delayLimit && d.elector.silentTickCount <= 2*heartbeatTicks)
+	// The silenceDetector decides about a leader that sends nothing.
+	return d.delay == timeout || (d.delay >= delayLimit && d.elector.silence.tickCount <= 2*heartbeatTicks)
 }
 
 func (d *slowLeaderDetector) forgetDismissalIfImproved(latency, reference time.Duration) {

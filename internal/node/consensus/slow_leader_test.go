@@ -377,7 +377,7 @@ func TestLeaderStaysDuringAPauseWithinTheElectionTimeout(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := newStoppedCluster(t, 3)
 		for _, n := range cluster.nodes {
-			n.settings.ElectionTimeout = 3 * testElectionTimeout
+			n.settings.MinElectionTimeout, n.settings.ElectionTimeout = 3*testElectionTimeout, 3*testElectionTimeout
 		}
 		cluster.startNodes()
 		leader, others := cluster.findLeader()

@@ -43,6 +43,8 @@ func (r *Replica) RegisterMetrics(registry prometheus.Registerer) {
 		func() uint64 { return toUnixSeconds(directory.Manifest().DivergedAt) })
 
 	m := r.host.GetMetrics()
+	addGauge("election_timeout_milliseconds", "Silence after which this replica, as a follower, replaces its leader.",
+		func() uint64 { return uint64(time.Duration(m.SilenceTimeout.Load()).Milliseconds()) })
 	addCounter("leader_changes", "Terms in which this replica has seen a leader.", &m.LeaderChangeCount)
 	addCounter("slow_leader_transfers", "Times that a majority has replaced this replica as a slow leader.",
 		&m.SlowLeaderTransferCount)

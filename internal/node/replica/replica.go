@@ -26,6 +26,16 @@ import (
 // DefaultElectionTimeout suits replicas that are up to 80 ms apart. See journal/failover.md.
 const DefaultElectionTimeout = 500 * time.Millisecond
 
+// getMinElectionTimeout lets close replicas replace a silent leader early, unless the operator has raised
+// electionTimeout to outlast pauses.
+func getMinElectionTimeout(electionTimeout time.Duration) time.Duration {
+	const minElectionTimeout = 150 * time.Millisecond
+	if electionTimeout > DefaultElectionTimeout {
+		return electionTimeout
+	}
+	return min(minElectionTimeout, electionTimeout)
+}
+
 // Member is one replica in the replicated membership.
 type Member = membership.Member
 
@@ -90,7 +100,8 @@ func New(options Options) (*Replica, error) {
 	}
 	r.host, err = consensus.New(consensus.Options{
 		Name: options.Name, GenesisHash: options.Domain.GenesisHash, DataDir: options.DataDir, FS: options.FS,
-		Peers: options.Peers, ClientTLS: options.ClientTLS, ElectionTimeout: options.ElectionTimeout,
+		Peers: options.Peers, ClientTLS: options.ClientTLS,
+		MinElectionTimeout: getMinElectionTimeout(options.ElectionTimeout), ElectionTimeout: options.ElectionTimeout,
 		Retention: options.Retention, Logger: options.Logger, MetricPrefix: "arbiter_replica_",
 		MaxRuleVersion: options.MaxRuleVersion, GovernorsHash: hashGovernors(options.FirstGovernors),
 		MinPeerRuleVersion: options.MinPeerRuleVersion,

@@ -28,8 +28,9 @@ import (
 )
 
 const (
-	electionTimeout = time.Second
-	retryInterval   = 50 * time.Millisecond
+	minElectionTimeout = 300 * time.Millisecond
+	electionTimeout    = time.Second
+	retryInterval      = 50 * time.Millisecond
 	// logDirectoryName is the subdirectory of data_dir that belongs to the host.
 	logDirectoryName = "log"
 	// loneName is the name of a node without [replication].
@@ -123,7 +124,7 @@ func Open(options Options) (*Log, error) {
 	var err error
 	l.host, err = consensus.New(consensus.Options{
 		Name: l.name, GenesisHash: options.ChainHash, DataDir: l.getLogPath(), FS: options.FS, Peers: options.Peers,
-		ElectionTimeout: electionTimeout, Retention: storage.DefaultRetention,
+		MinElectionTimeout: minElectionTimeout, ElectionTimeout: electionTimeout, Retention: storage.DefaultRetention,
 		Logger:       options.Logger.With("component", "input log"),
 		MetricPrefix: "arbiter_rollup_", OpenMachine: openMachine, ClientTLS: l.links.newClientConfig,
 		GetRevokedCertificates: options.GetRevokedCertificates,
