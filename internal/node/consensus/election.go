@@ -92,8 +92,9 @@ func (e *elector) orderRivals(request *raftpb.Message) {
 func (e *elector) tick() {
 	timeout := e.silence.getTimeout(e.node.now, roundTripFactor*e.getRoundTrip()+e.disk.getSyncTimeoutMargin())
 	e.metrics.SilenceTimeout.Store(int64(timeout))
-	if e.silence.countTick(timeout) {
-		e.forgetLeader(e.node.status.Lead)
+	if leaderID := e.node.status.Lead; e.silence.countTick(timeout) && leaderID != raft.None {
+		e.logger.Info("leader is silent", "timeout", timeout.Truncate(time.Millisecond))
+		e.forgetLeader(leaderID)
 	}
 }
 
