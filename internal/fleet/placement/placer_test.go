@@ -33,13 +33,15 @@ func TestRollupNodesSendEachObjectOnceToAFleetOfAnySize(t *testing.T) {
 	}
 }
 
-func TestLaterEpochsOfALargeFleetGoToDifferentMembers(t *testing.T) {
+func TestLargeFleetSpreadsTheFirstEpochsAndDividesTheLaterOnes(t *testing.T) {
 	s := newSimulation(t, 20, 125)
 	s.runUntil(s.isComplete)
 	s.requireOriginSize(20)
 	for _, c := range s.caches {
-		require.Contains(t, c.Inventory, protocol.Uint64(1))
-		require.LessOrEqual(t, len(c.Inventory), 6)
+		for epoch := range protocol.Uint64(spreadEpochCount) {
+			require.Contains(t, c.Inventory, epoch+1)
+		}
+		require.LessOrEqual(t, len(c.Inventory), spreadEpochCount+2)
 	}
 }
 

@@ -14,6 +14,11 @@ const (
 	// four, 16 members hold two stripes each, so that work can move between any two of them.
 	firstHolderCount = 4
 	laterHolderCount = 2
+	// The first spreadEpochCount epochs are spread over all idle members, so that a free slot has the data of some job
+	// whichever of them are disputed. At full size those stripes take 2.9 GB of a worker's cache. Only the first epoch
+	// gets more than maxSlotsPerSegment, beyond which a proof is hardly faster.
+	spreadEpochCount   = 8
+	maxSlotsPerSegment = 20
 	// A member beside a rollup node that has less than 1/minLocalShare of the slots proves so few segments of an epoch
 	// that downloading each at its task's start costs its host less than caching all.
 	minLocalShare = 4
@@ -140,20 +145,22 @@ func (e *epochPlan) addHolder(c *candidate, stripe, stripeCount int) {
 	e.supplies[stripe].slotsPerSegment += float64(c.SlotCount) / float64(stripeCount*(segments.End-segments.Start))
 }
 
-// addHolders gives each stripe the holders that it needs. Idle members then get further copies, until the epoch at
-// position n of the window is spread over 1/(n+1) of the slots. A large fleet thus holds a long backlog in few copies,
-// and all of it works on the next epoch. A busy member gains nothing from a further copy.
+// addHolders gives each stripe the holders that it needs. Idle members then get further copies of the first epochs, and
+// a long backlog stays in few copies. A busy member gains nothing from a further copy.
 func (e *epochPlan) addHolders(position int) {
 	e.addCopies(laterHolderCount, 0, func(*candidate) bool { return true })
-	holderCount, slotCount, hasBusy := laterHolderCount, 0, false
-	if position == 0 {
-		holderCount = firstHolderCount
-	}
+	slotCount, hasBusy := 0, false
 	for _, c := range e.candidates {
 		slotCount += c.SlotCount
 		hasBusy = hasBusy || c.IsBusy
 	}
-	e.addCopies(holderCount, (slotCount+position)/(position+1), func(c *candidate) bool {
+	holderCount, spreadSlotCount := laterHolderCount, 0
+	if position == 0 {
+		holderCount, spreadSlotCount = firstHolderCount, slotCount
+	} else if position < spreadEpochCount {
+		spreadSlotCount = min(slotCount, maxSlotsPerSegment*e.layout.SegmentCount)
+	}
+	e.addCopies(holderCount, spreadSlotCount, func(c *candidate) bool {
 		isBelowShare := bits.OnesCount(c.mask)*slotCount < holderCount*len(e.supplies)*c.SlotCount
 		return !hasBusy || (!c.IsBusy && isBelowShare)
 	})

@@ -10,7 +10,9 @@ import (
 
 const (
 	// overheadPercent is the share of its cost that a proof may spend on joins and on tasks that the planner cancels.
-	overheadPercent = 35
+	// A more urgent group can't take the last cutReservePercent.
+	overheadPercent   = 35
+	cutReservePercent = 5
 	// maxRetainedResults is twice what the finest split yields. Only executors get the second half.
 	maxRetainedResults = 4 * fleet.MaxStepCount
 	// maxRunCount is the number of a proof's tasks from which the planner ignores those that keyless workers claim to

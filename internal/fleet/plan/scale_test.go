@@ -155,6 +155,19 @@ func TestTasksGoWhereTheirDataIs(t *testing.T) {
 	}
 }
 
+// The jobs of one epoch arrive first, and are split finely. Older and later ones follow while those leaves run.
+func TestProofThatLosesItsSlotsCanStillBeSplit(t *testing.T) {
+	t.Parallel()
+	for headStart := 300 * ms; headStart < 1500*ms; headStart += 200 * ms {
+		s := newFleet(t, 30, 8)
+		jobs := s.submitEpoch(2, 12, fleet.ClassRequired)
+		s.AdvanceTo(s.Now + headStart)
+		jobs = slices.Concat(jobs, s.submitEpoch(1, 15, fleet.ClassRequired), s.submitEpoch(3, 30, fleet.ClassRequired))
+		s.requireDelay(8*time.Second, jobs...) // The work takes 4.4 s.
+		s.requireBudgets()
+	}
+}
+
 func TestIdleWorkersFetchTheSegmentsThatLackSlots(t *testing.T) {
 	t.Parallel()
 	s := newFleet(t, 16, 7)

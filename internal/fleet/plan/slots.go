@@ -248,6 +248,8 @@ func (r *round) findForeignVictim(task request) *run {
 	return nil
 }
 
+// canAffordLoss leaves a part of the budget for cuts. Without any, the cancelled blocks would return as one long leaf.
 func (r *round) canAffordLoss(victim *run) bool {
-	return victim.getRank().Class == fleet.ClassGuest || r.getSpentTime(victim) <= r.getBudget(victim.proof)
+	return victim.getRank().Class == fleet.ClassGuest ||
+		r.getSpentTime(victim) <= r.getBudget(victim.proof)-r.model.Total*cutReservePercent/100
 }
