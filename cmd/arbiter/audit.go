@@ -18,6 +18,7 @@ import (
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
+	"arbiter/protocol"
 )
 
 func newAuditCommand() *cli.Command {
@@ -100,8 +101,14 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 		}
 		defer rollup.Close()
 	}
-	onL1 := l1Audit{command: command, network: network, domain: domain, arbiter: source, rollup: rollup}
-	checks := []audit.Check{audit.NewRollupCheck(source, rollup), onL1.checkContracts}
+	checks := []audit.Check{audit.NewRollupCheck(source, rollup)}
+	if domain.Vault != nil || network.Portal != (protocol.Address{}) {
+		auditor := audit.ContractAuditor{Domain: domain, Arbiter: source, Rollup: rollup}
+		auditor.FindContracts = func(ctx context.Context) (*l1.Contracts, error) {
+			return findVault(ctx, command, network, domain)
+		}
+		checks = append(checks, auditor.CheckContracts)
+	}
 	if rollup == nil && !command.Bool("no-rollup") {
 		checks = append(checks, checkNoRootResolved)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"arbiter/internal/ops/backup"
 	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/members"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
@@ -57,7 +58,7 @@ func revokeCertificate(ctx context.Context, command *cli.Command, serial protoco
 	}
 	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 	defer cancel()
-	if err := retryAdminRequest(ctx, func() error { return admin.RevokeCertificate(ctx, serial) }); err != nil {
+	if err := members.RetryRequest(ctx, func() error { return admin.RevokeCertificate(ctx, serial) }); err != nil {
 		return err
 	}
 	revocation := protocol.BridgeRecord{RevokedCertificates: []protocol.Hash{serial}}

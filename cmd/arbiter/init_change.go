@@ -9,6 +9,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/reconcile"
 	"arbiter/protocol"
 )
 
@@ -62,7 +63,7 @@ func changeDeployment(ctx context.Context, command *cli.Command, flagName string
 	}
 	output := command.Root().ErrWriter
 	if flagName == "upgrade" {
-		if err := recordTrustedHistory(ctx, output, loaded, change, depositTotal); err != nil {
+		if err := reconcile.RecordTrustedHistory(ctx, output, loaded, change, depositTotal); err != nil {
 			printChangedFiles(output, change) // A repetition would not find these changes again.
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 
@@ -42,7 +41,7 @@ func newJoinCommand() *cli.Command {
 					err = configureOutsideProver(command, &c)
 				}
 				if err == nil {
-					err = checkSignersVote(ctx, arbiter, c.Signers)
+					err = governance.CheckSignersVote(ctx, arbiter, c.Signers)
 				}
 				if err != nil {
 					return err
@@ -50,20 +49,6 @@ func newJoinCommand() *cli.Command {
 				return saveOutsideProver(command, domain, &c)
 			}),
 	}
-}
-
-// checkSignersVote returns an error if the reported voters can form no certificate for pinned.
-func checkSignersVote(ctx context.Context, arbiter *client.Client, pinned []protocol.Address) error {
-	reported, err := arbiter.GetConfig(ctx)
-	if err != nil || len(pinned) == 0 || len(reported.Signers) == 0 {
-		return err
-	}
-	votingCount := len(pinned) - len(governance.Subtract(pinned, reported.Signers))
-	if votingCount < protocol.Majority(len(pinned)) {
-		return fmt.Errorf("a replica reports that only %d of the %d signers in --network still vote: "+
-			"get the current network.toml from the operator", votingCount, len(pinned))
-	}
-	return nil
 }
 
 func configureOutsideProver(command *cli.Command, c *prover.Config) error {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/client"
 	"arbiter/internal/l1"
+	"arbiter/internal/ops/l1admin"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
@@ -39,15 +39,11 @@ func newL1Command() *cli.Command {
 
 // l1Session is what a subcommand of `arbiter l1` works with.
 type l1Session struct {
+	// Arbiter is nil until connectArbiter.
+	l1admin.Session
 	command *cli.Command
-	network config.Network
-	domain  *protocol.Domain
-	client  *l1.Client
-	portal  protocol.Address
 	// wallet is nil unless the command has a --keystore flag.
 	wallet *l1.Wallet
-	// arbiter is nil until connectArbiter.
-	arbiter *client.Client
 }
 
 func newL1URLFlag() cli.Flag {
@@ -103,7 +99,7 @@ func adviseRepetition(err error) error {
 // withContracts is withL1Session for a command that needs the deployed contracts and a current node.
 func withContracts(action func(context.Context, *l1Session, *l1.Contracts) error) cli.ActionFunc {
 	return withL1Session(func(ctx context.Context, s *l1Session) error {
-		contracts, err := s.client.FindCurrentContracts(ctx, s.domain, s.portal)
+		contracts, err := s.Client.FindCurrentContracts(ctx, s.Domain, s.Portal)
 		if err != nil {
 			return err
 		}
@@ -116,9 +112,9 @@ func newL1Session(ctx context.Context, command *cli.Command) (*l1Session, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &l1Session{command: command, network: network}
-	s.portal = cmp.Or(*command.Generic("portal").Get().(*protocol.Address), network.Portal)
-	s.client, err = newL1Client(command, network)
+	s := &l1Session{Session: l1admin.Session{Network: network}, command: command}
+	s.Portal = cmp.Or(*command.Generic("portal").Get().(*protocol.Address), network.Portal)
+	s.Client, err = newL1Client(command, network)
 	if err != nil || !slices.Contains(getFlagNames(command.Flags), "keystore") {
 		return s, err
 	}
@@ -126,7 +122,7 @@ func newL1Session(ctx context.Context, command *cli.Command) (*l1Session, error)
 	if err != nil {
 		return nil, err
 	}
-	s.wallet = s.client.NewWallet(signer)
+	s.wallet = s.Client.NewWallet(signer)
 	warningsOnly := &slog.HandlerOptions{Level: slog.LevelWarn}
 	s.wallet.Logger = slog.New(slog.NewTextHandler(command.Root().ErrWriter, warningsOnly))
 	return s, nil
@@ -149,22 +145,22 @@ func newL1Client(command *cli.Command, network config.Network) (*l1.Client, erro
 
 func (s *l1Session) loadDomain(ctx context.Context) (err error) {
 	if path := s.command.String("genesis"); path != "" {
-		s.domain, err = config.LoadGenesis(config.Path(path))
-		if err == nil && cmp.Or(s.network.GenesisHash, s.domain.GenesisHash) != s.domain.GenesisHash {
-			return fmt.Errorf("--genesis has hash %s, but --network has %s", s.domain.GenesisHash,
-				s.network.GenesisHash)
+		s.Domain, err = config.LoadGenesis(config.Path(path))
+		if err == nil && cmp.Or(s.Network.GenesisHash, s.Domain.GenesisHash) != s.Domain.GenesisHash {
+			return fmt.Errorf("--genesis has hash %s, but --network has %s", s.Domain.GenesisHash,
+				s.Network.GenesisHash)
 		}
 		return err
 	}
 	if s.command.Name == "pause" { // It is urgent, and needs nothing else from a replica.
-		if s.domain = findLocalDomain(s.command.String("network"), s.network.GenesisHash); s.domain != nil {
+		if s.Domain = findLocalDomain(s.command.String("network"), s.Network.GenesisHash); s.Domain != nil {
 			return nil
 		}
 		s.printProgress("Reading the genesis from a replica. If all are down, pass --genesis.")
 	}
 	err = s.connectArbiter(ctx)
 	if err == nil {
-		s.domain, err = s.arbiter.GetDomain(ctx)
+		s.Domain, err = s.Arbiter.GetDomain(ctx)
 	}
 	return err
 }
@@ -181,8 +177,8 @@ func findLocalDomain(networkPath string, genesisHash protocol.Hash) *protocol.Do
 }
 
 func (s *l1Session) connectArbiter(ctx context.Context) (err error) {
-	if s.arbiter == nil {
-		s.arbiter, err = cliutil.Connect(ctx, s.command)
+	if s.Arbiter == nil {
+		s.Arbiter, err = cliutil.Connect(ctx, s.command)
 	}
 	return err
 }
@@ -192,13 +188,13 @@ func (s *l1Session) newRollupClient() (*opstack.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewRollupClient(findRollupURLs(s.command, network), network.ArbiterCA, &s.domain.Genesis)
+	return connect.NewRollupClient(findRollupURLs(s.command, network), network.ArbiterCA, &s.Domain.Genesis)
 }
 
 func (s *l1Session) close() {
-	s.client.Close()
-	if s.arbiter != nil {
-		s.arbiter.Close()
+	s.Client.Close()
+	if s.Arbiter != nil {
+		s.Arbiter.Close()
 	}
 }
 
@@ -227,5 +223,5 @@ func (s *l1Session) getSummary(ctx context.Context) (protocol.Summary, error) {
 	if err != nil {
 		return protocol.Summary{}, err
 	}
-	return s.arbiter.GetSummary(ctx)
+	return s.Arbiter.GetSummary(ctx)
 }

@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
-	"slices"
 	"time"
 
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/ops/l1admin"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
@@ -31,12 +30,12 @@ func newL1PauseCommand() *cli.Command {
 // pausePortal succeeds only if the portal reports that it is paused.
 func pausePortal(ctx context.Context, s *l1Session) error {
 	// A node that lags can still broadcast a pause.
-	contracts, err := s.client.FindContracts(ctx, s.domain, s.portal)
+	contracts, err := s.Client.FindContracts(ctx, s.Domain, s.Portal)
 	if err != nil {
 		return err
 	}
 	route, routeError := contracts.FindPauseRoute(ctx, s.wallet)
-	head, headError := s.client.GetHead(ctx)
+	head, headError := s.Client.GetHead(ctx)
 	isPaused, pausedError := contracts.IsPaused(ctx)
 	if err := errors.Join(routeError, headError, pausedError); err != nil {
 		return err
@@ -88,7 +87,7 @@ func unpausePortal(ctx context.Context, s *l1Session, contracts *l1.Contracts) e
 	if err != nil {
 		return err
 	}
-	block, err := waitForBlockAfter(ctx, s.client, sequence.Block)
+	block, err := l1admin.WaitForBlockAfter(ctx, s.Client, sequence.Block)
 	if err != nil {
 		return err
 	}
@@ -97,13 +96,19 @@ func unpausePortal(ctx context.Context, s *l1Session, contracts *l1.Contracts) e
 	isPaused, pausedError := contracts.IsPaused(ctx)
 	isRespected, respectedError := contracts.IsRespected(ctx)
 	call, callError := contracts.NewUnpauseCall(ctx)
-	switch err := errors.Join(summaryError, pausedError, respectedError, callError, checkBridgeIsActive(summary)); {
+	bridgeError := l1admin.CheckBridgeIsActive(summary)
+	switch err := errors.Join(summaryError, pausedError, respectedError, callError, bridgeError); {
 	case err != nil:
 		return err
 	case !isRespected:
 		return errors.New("the portal trusts the roots of another deployment; finish `arbiter l1 deploy` first")
 	}
-	switch err := verifyAllGames(ctx, s, contracts); {
+	rollup, err := s.newRollupClient()
+	if err != nil {
+		return err
+	}
+	defer rollup.Close()
+	switch err := s.VerifyAllGames(ctx, contracts, rollup, s.command.Uint64("verified-epoch")); {
 	case err != nil:
 		return err
 	case !isPaused: // The call could end a pause that begins before its block.
@@ -119,61 +124,6 @@ func unpausePortal(ctx context.Context, s *l1Session, contracts *l1.Contracts) e
 		return err
 	}
 	return s.printCall(call.Call, receipt.TxHash)
-}
-
-// waitForBlockAfter returns the number of a recent block after previous, which shows that the node follows the chain.
-func waitForBlockAfter(ctx context.Context, node *l1.Client, previous *big.Int) (block *big.Int, err error) {
-	err = service.WaitUntil(ctx, l1PollInterval, func() error {
-		head, err := node.GetHead(ctx)
-		if err != nil {
-			return err
-		}
-		if err := l1.CheckHeadAge(head); err != nil {
-			return service.MarkPermanent(err)
-		}
-		block = head.Number
-		if block.Cmp(previous) <= 0 {
-			return fmt.Errorf("the L1 node has no block after %d", previous)
-		}
-		return nil
-	})
-	return block, err
-}
-
-// verifyAllGames returns an error unless every root on L1 is known to be correct.
-func verifyAllGames(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
-	rollup, err := s.newRollupClient()
-	if err != nil {
-		return err
-	}
-	defer rollup.Close()
-	var prunedEpochs []protocol.Uint64
-	findings, err := contracts.VerifyGames(ctx, l1.RootSources{
-		Rollup: rollup, Arbiter: s.arbiter,
-		ReportPruned: func(epoch protocol.Uint64) {
-			if uint64(epoch) > s.command.Uint64("verified-epoch") {
-				prunedEpochs = append(prunedEpochs, epoch)
-			}
-		},
-	})
-	if len(prunedEpochs) > 0 {
-		findings = append(findings, fmt.Errorf("the rollup nodes have pruned epochs %d to %d, so their roots on L1 "+
-			"can be wrong: pass an archive node as --rollup-url, or --verified-epoch %[2]d if correct nodes have "+
-			"verified them before", slices.Min(prunedEpochs), slices.Max(prunedEpochs)))
-	}
-	return errors.Join(append(findings, err)...)
-}
-
-// checkBridgeIsActive returns an error if a monitor or a guardian has called the deployment's roots into question.
-func checkBridgeIsActive(summary protocol.Summary) error {
-	switch {
-	case summary.Bridge.DeniedEpoch != 0:
-		return fmt.Errorf("a guardian has denied the root of epoch %d, so the portal must move to a new deployment",
-			summary.Bridge.DeniedEpoch)
-	case summary.Bridge.Paused:
-		return errors.New("the bridge is paused: run `arbiter audit`, and then `arbiter bridge resume`")
-	}
-	return nil
 }
 
 func newL1SignersCommand() *cli.Command {
@@ -220,22 +170,13 @@ func changeL1Signers(ctx context.Context, s *l1Session, contracts *l1.Contracts,
 	if err := errors.Join(outgoingError, progressError); err != nil {
 		return err
 	}
-	// The next version is far below those of a restored cluster, whose own changes therefore remain acceptable.
-	change := protocol.SignerChange{Version: protocol.Uint64(progress.SignerVersion + 1), Signers: signers}
-	if protocol.AreSignersEqual(change.Signers, progress.Signers) {
+	if protocol.AreSignersEqual(signers, progress.Signers) {
 		s.printProgress("The contracts already have these signers.")
 		return nil
 	}
-	digest := s.domain.HashSigners(change.Version, change.Signers)
-	for _, signer := range outgoing {
-		signature, err := signer.SignDigestContext(ctx, digest)
-		if err != nil {
-			return fmt.Errorf("sign the change with %s: %w", signer.Address(), err)
-		}
-		change.Signatures = append(change.Signatures, signature)
-	}
-	if !s.domain.IsSignerChangeCertified(change, progress.Signers) {
-		return fmt.Errorf("--old-key names no majority of the contracts' signers %v", progress.Signers)
+	change, err := s.SignSignerChange(ctx, progress, signers, outgoing)
+	if err != nil {
+		return err
 	}
 	return s.sendAndPrint(ctx, contracts.NewSignersCall(change))
 }

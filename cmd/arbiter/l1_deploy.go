@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -42,21 +41,18 @@ func newL1DeployCommand() *cli.Command {
 			},
 		)...),
 		Action: withL1Session(func(ctx context.Context, s *l1Session) error {
-			if err := findTrialPortal(ctx, s); err != nil {
+			if err := s.FindTrialPortal(ctx); err != nil {
 				return err
 			}
-			options.Domain = s.domain
-			options.Portal = s.portal
+			options.Domain = s.Domain
+			options.Portal = s.Portal
 			options.ReportCall = func(call l1.Call) { s.printProgress("sending %s", call.Description) }
 			err := checkPortalFlags(s, options)
 			if err == nil {
-				err = s.client.CheckPortalPays(ctx, s.domain, s.portal)
+				err = s.connectArbiter(ctx)
 			}
 			if err == nil {
-				err = readClusterState(ctx, s, &options)
-			}
-			if err == nil && s.portal != (protocol.Address{}) {
-				err = checkMayAttach(ctx, s, options.IsTrial)
+				err = s.PrepareDeployment(ctx, &options)
 			}
 			if err != nil {
 				return err
@@ -108,31 +104,6 @@ func checkPortalFlags(s *l1Session, options l1.DeployOptions) error {
 			options.PortalBalance, supply, l1.ErrNoPortalBalance)
 	}
 	return err
-}
-
-// readClusterState sets the signers and the pausers.
-func readClusterState(ctx context.Context, s *l1Session, options *l1.DeployOptions) error {
-	summary, err := s.getSummary(ctx)
-	if err != nil {
-		return err
-	}
-	current, configError := s.arbiter.GetConfig(ctx)
-	changes, changesError := s.arbiter.GetSignerChanges(ctx)
-	switch err := errors.Join(configError, changesError, checkBridgeIsActive(summary)); {
-	case err != nil:
-		return err
-	case len(changes) == 0:
-		return errors.New("the cluster has no signer history yet: upgrade every replica to rule version 2")
-	}
-	options.ContinuesChain = !summary.Bridge.Open
-	options.ReplacesRelay = summary.RuleVersion >= protocol.RuleVersion3
-	options.Signers = changes[len(changes)-1]
-	options.Pausers = slices.Concat(current.Parameters.Monitors, current.Parameters.Guardians)
-	if !protocol.AreSignersEqual(options.Signers.Signers, s.network.Signers) {
-		return fmt.Errorf("the cluster reports the signers %v, but --network pins %v",
-			options.Signers.Signers, s.network.Signers)
-	}
-	return nil
 }
 
 // reportRemainingCalls prints calls that need another key, such as a multisignature wallet's, and returns an error.

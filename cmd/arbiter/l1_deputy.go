@@ -26,7 +26,7 @@ func newL1DeputyCommand() *cli.Command {
 			if module == (protocol.Address{}) {
 				return errors.New("--module is required")
 			}
-			if err := s.client.CheckChainID(ctx, s.domain); err != nil {
+			if err := s.Client.CheckChainID(ctx, s.Domain); err != nil {
 				return err
 			}
 			signature, err := s.wallet.SignDeputyConsent(ctx, module)

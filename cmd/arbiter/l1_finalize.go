@@ -35,7 +35,7 @@ func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contrac
 	if err != nil {
 		return err
 	}
-	rollup, err := connect.NewRollupClient(network.GetL2URLs(), network.ArbiterCA, &s.domain.Genesis)
+	rollup, err := connect.NewRollupClient(network.GetL2URLs(), network.ArbiterCA, &s.Domain.Genesis)
 	if err != nil {
 		return err
 	}

@@ -139,10 +139,10 @@ func resendDeposit(
 }
 
 func checkDepositAccount(ctx context.Context, s *l1Session, account protocol.Address) error {
-	if s.domain.Vault == nil {
+	if s.Domain.Vault == nil {
 		return errNoVault
 	}
-	code, err := s.client.CodeAt(ctx, account, nil)
+	code, err := s.Client.CodeAt(ctx, account, nil)
 	_, isDelegated := types.ParseDelegation(code)
 	if len(code) > 0 && !isDelegated {
 		return fmt.Errorf("account %s is a contract, so it has no key that could withdraw the deposit", account)
@@ -151,8 +151,8 @@ func checkDepositAccount(ctx context.Context, s *l1Session, account protocol.Add
 }
 
 func checkDepositCredited(ctx context.Context, s *l1Session, transactionHash protocol.Hash) error {
-	summary, summaryError := s.arbiter.GetSummary(ctx)
-	number, numberError := s.client.GetDepositNumber(ctx, transactionHash)
+	summary, summaryError := s.Arbiter.GetSummary(ctx)
+	number, numberError := s.Client.GetDepositNumber(ctx, transactionHash)
 	err := errors.Join(summaryError, numberError)
 	if err == nil && number > summary.DepositCount {
 		return fmt.Errorf("deposit %d is on L1, and will be credited without another transaction", number)
@@ -170,7 +170,7 @@ func newL1ClaimCommand() *cli.Command {
 			&cli.BoolFlag{Name: "wait", Usage: "first wait until a relayer has delivered all payouts made so far"},
 		)...),
 		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
-			if s.domain.Vault == nil {
+			if s.Domain.Vault == nil {
 				return errNoVault
 			}
 			transfer.Account = cmp.Or(transfer.Account, s.wallet.Address())

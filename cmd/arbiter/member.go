@@ -10,21 +10,14 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/members"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/pki"
-	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
-const (
-	confirmFlagName     = "confirm-signer-change"
-	memberRetryInterval = 200 * time.Millisecond
-)
-
-// errRemovalAccepted marks an error that follows an accepted removal, which retryAdminRequest must not repeat.
-var errRemovalAccepted = protocol.Errorf(protocol.ReasonOutcomeUnknown, "the removal has taken effect")
+const confirmFlagName = "confirm-signer-change"
 
 type memberOperation func(context.Context, *cli.Command, replica.Admin) (replica.Membership, error)
 
@@ -43,7 +36,7 @@ func newMemberCommand() *cli.Command {
 				cliutil.NewRequiredTextFlag("signer", "`ADDRESS` of the replica's key", new(protocol.Address)),
 				&cli.BoolFlag{Name: "non-voting", Usage: "add a replica that serves clients and never becomes a voter"},
 			)...),
-		newMemberSubcommand("remove", "remove a member and revoke its certificates", new(memberRemoval).run,
+		newMemberSubcommand("remove", "remove a member and revoke its certificates", newRemovalOperation(),
 			appendPinFlags(newNameFlag())...),
 		newMemberSubcommand("transfer", "make a voter the leader",
 			func(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
@@ -71,7 +64,7 @@ func newMemberSubcommand(name, usage string, operate memberOperation, flags ...c
 		ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 		defer cancel()
 		var result replica.Membership
-		err = retryAdminRequest(ctx, func() (err error) {
+		err = members.RetryRequest(ctx, func() (err error) {
 			result, err = operate(ctx, command, admin)
 			return err
 		})
@@ -99,51 +92,33 @@ func addMember(ctx context.Context, command *cli.Command, admin replica.Admin) (
 	return admin.Add(ctx, member)
 }
 
-// memberRemoval can be repeated after an unknown outcome, within one command or by the next one.
-type memberRemoval struct {
-	// wasMember is set once an attempt has found the member, whose later absence is then no error.
-	wasMember bool
+func newRemovalOperation() memberOperation {
+	var removal members.Removal
+	return func(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
+		return removeMember(ctx, command, admin, &removal)
+	}
 }
 
-func (r *memberRemoval) run(
-	ctx context.Context, command *cli.Command, admin replica.Admin,
+func removeMember(
+	ctx context.Context, command *cli.Command, admin replica.Admin, removal *members.Removal,
 ) (replica.Membership, error) {
 	if err := checkPinnedSigners(ctx, command, admin); err != nil {
 		return replica.Membership{}, err
 	}
 	certificates, listError := listMemberCertificates(command)
-	remaining, err := r.commit(ctx, admin, command.String("name"), len(certificates) > 0)
+	remaining, err := removal.Commit(ctx, admin, command.String("name"), len(certificates) > 0)
 	if err != nil {
 		return remaining, err
 	}
-	err = revokeMemberCertificates(ctx, admin, certificates, remaining.HasRevokedCertificate)
+	err = members.RevokeCertificates(ctx, admin, certificates, remaining.HasRevokedCertificate)
 	if err = errors.Join(listError, err); err != nil {
 		err = fmt.Errorf("%s is removed, but its certificate may still be valid: run arbiter certificate revoke: %w",
 			command.String("name"), err)
 	}
 	if err := errors.Join(err, recordMemberRemoval(ctx, command)); err != nil {
-		return remaining, fmt.Errorf("%w: %w", errRemovalAccepted, err)
+		return remaining, fmt.Errorf("%w: %w", members.ErrRemovalAccepted, err)
 	}
 	return remaining, nil
-}
-
-// commit removes the member. A name that is absent and was never known, such as a misspelled one, is an error.
-func (r *memberRemoval) commit(
-	ctx context.Context, admin replica.Admin, name string, hasCertificate bool,
-) (replica.Membership, error) {
-	hasName := func(member protocol.Member) bool { return member.Name == name }
-	current, err := admin.List(ctx)
-	if err != nil {
-		return current, err
-	}
-	r.wasMember = r.wasMember || slices.ContainsFunc(current.Members, hasName)
-	remaining, err := admin.Remove(ctx, name)
-	if !membership.IsAbsenceError(err) || (!r.wasMember && !hasCertificate) {
-		return remaining, err
-	}
-	// Only the refusal is linearizable. The list can be that of a replica that lags.
-	current.Members = slices.DeleteFunc(current.Members, hasName)
-	return current, nil
 }
 
 // listMemberCertificates returns the revocable certificates of --name that the deployment's directory has. The
@@ -158,33 +133,6 @@ func listMemberCertificates(command *cli.Command) ([]*x509.Certificate, error) {
 		isHolder := pki.GetName(certificate) == command.String("name") && pki.GetRole(certificate) == pki.RoleReplica
 		return !isHolder || operator.CheckRevocable(certificate) != nil
 	}), nil
-}
-
-func revokeMemberCertificates(
-	ctx context.Context, admin replica.Admin, certificates []*x509.Certificate, hasRevokedCertificate bool,
-) error {
-	for _, certificate := range certificates {
-		hasRevokedCertificate = true
-		err := retryAdminRequest(ctx, func() error { return admin.RevokeCertificate(ctx, pki.GetSerial(certificate)) })
-		if err != nil {
-			return err
-		}
-	}
-	if !hasRevokedCertificate {
-		return errors.New("neither the called replica nor the directory of --network has its serial number")
-	}
-	return nil
-}
-
-// retryAdminRequest repeats sendRequest while its error is retryable.
-func retryAdminRequest(ctx context.Context, sendRequest func() error) error {
-	return service.WaitUntil(ctx, memberRetryInterval, func() error {
-		err := sendRequest()
-		if err != nil && (!protocol.GetReason(err).IsRetryable() || errors.Is(err, errRemovalAccepted)) {
-			return service.MarkPermanent(err)
-		}
-		return err
-	})
 }
 
 // checkPinnedSigners checks the replacement of the signer of --name by added against the signers of --network, if any.
@@ -202,18 +150,7 @@ func checkPinnedSigners(
 	if err != nil {
 		return err
 	}
-	signers := added
-	for _, member := range current.Members {
-		switch {
-		case member.Name == command.String("name"):
-			if !member.Voter {
-				return nil
-			}
-		case member.Voter, len(added) > 0 && !member.NonVoting: // Earlier learners become voters too.
-			signers = append(signers, member.Signer)
-		}
-	}
-	if !membership.SatisfiesPins(signers, network.Signers) {
+	if !members.KeepsPinsValid(current.Members, command.String("name"), network.Signers, added...) {
 		return errors.New("after this change, a majority of the voters is no longer a majority of the signers in " +
 			"--network, so bridges and clients would refuse new roots; update their signers, or pass --" +
 			confirmFlagName)

@@ -18,6 +18,7 @@ import (
 	"arbiter/internal/node/nodetest"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/replica/adminpb"
+	"arbiter/internal/ops/members"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
@@ -91,9 +92,9 @@ func TestAdminCommandThatHasActedFailsOnlyWithOutcomeUnknown(t *testing.T) {
 
 func TestRepeatedRemovalSucceedsAlthoughAStaleReplicaListsTheMember(t *testing.T) {
 	admin, _ := startAdminServer(t)
-	remaining, err := new(memberRemoval).commit(t.Context(), admin, "node-4", true)
+	remaining, err := new(members.Removal).Commit(t.Context(), admin, "node-4", true)
 	require.NoError(t, err)
 	require.Empty(t, remaining.Members)
-	_, err = new(memberRemoval).commit(t.Context(), admin, "misspelled", false)
+	_, err = new(members.Removal).Commit(t.Context(), admin, "misspelled", false)
 	require.True(t, membership.IsAbsenceError(err), err)
 }

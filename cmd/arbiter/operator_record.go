@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -31,26 +30,7 @@ func newDeploymentDirectoryFlag() cli.Flag {
 // findDeployment returns the deployment whose directory contains the path of a flag, or else the working directory.
 // domain is nil if the command does not know the genesis. The error wraps deployment.ErrNotFound if there is none.
 func findDeployment(command *cli.Command, domain *protocol.Domain) (*deployment.Deployment, error) {
-	paths := []string{command.String("tls-dir"), command.String("genesis"), command.String("network"), "."}
-	for _, path := range paths {
-		if path == "" {
-			continue
-		}
-		directory, err := filepath.Abs(path)
-		if err != nil {
-			return nil, err
-		}
-		for ; directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
-			found, err := config.LoadGenesis(config.Path(filepath.Join(directory, "genesis.toml")))
-			if err != nil || (domain != nil && found.GenesisHash != domain.GenesisHash) {
-				continue
-			}
-			if loaded, err := deployment.Load(directory); !errors.Is(err, deployment.ErrNotFound) {
-				return loaded, err
-			}
-		}
-	}
-	return nil, deployment.ErrNotFound
+	return deployment.Find(domain, command.String("tls-dir"), command.String("genesis"), command.String("network"), ".")
 }
 
 // recordChange adds the result of readChange to the deployment's operator record, from which a restore takes it.
@@ -87,7 +67,7 @@ func recordRules(ctx context.Context, command *cli.Command, arbiter *client.Clie
 		return err
 	}
 	return recordChange(command, domain, func(*deployment.Deployment) (protocol.BridgeRecord, error) {
-		return fetchRules(ctx, arbiter)
+		return governance.FetchRecord(ctx, arbiter)
 	})
 }
 
@@ -105,7 +85,7 @@ func recordMemberRemoval(ctx context.Context, command *cli.Command) error {
 			return protocol.BridgeRecord{}, err
 		}
 		defer arbiter.Close()
-		return fetchRules(ctx, arbiter)
+		return governance.FetchRecord(ctx, arbiter)
 	})
 }
 
@@ -125,17 +105,4 @@ func recordKnownChange(command *cli.Command, domain *protocol.Domain, change pro
 	return recordChange(command, domain, func(*deployment.Deployment) (protocol.BridgeRecord, error) {
 		return change, nil
 	})
-}
-
-func fetchRules(ctx context.Context, arbiter *client.Client) (protocol.BridgeRecord, error) {
-	cluster, err := governance.FetchCluster(ctx, arbiter)
-	if err != nil {
-		return protocol.BridgeRecord{}, err
-	}
-	summary, err := arbiter.GetSummary(ctx)
-	return protocol.BridgeRecord{
-		FrozenUntilMs: summary.FrozenUntilMs, FrozenEpoch: summary.ResolvedEpoch,
-		RuleVersion: cluster.Rules.RuleVersion, Governance: cluster.History,
-		RevokedCertificates: cluster.Rules.RevokedCertificates,
-	}, err
 }

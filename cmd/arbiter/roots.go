@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/client"
+	"arbiter/internal/audit"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/protocol"
 )
@@ -61,55 +61,15 @@ func listRoots(ctx context.Context, command *cli.Command, arbiter *client.Client
 	}
 	if !command.IsSet("from") {
 		status, _ := arbiter.GetStatus(ctx) // The zero value leaves from unchanged.
-		from = selectCertifiedStart(ctx, arbiter.GetRoots, status.RootCheck, from, command.Int("limit"))
+		from = audit.SelectCertifiedStart(ctx, arbiter.GetRoots, status.RootCheck, from, command.Int("limit"))
 	}
-	page, err := collectRoots(ctx, arbiter.GetRoots, from, command.Int("limit"))
+	page, err := audit.CollectRoots(ctx, arbiter.GetRoots, from, command.Int("limit"))
 	if err != nil {
 		return err
 	}
 	return printPage(command, page, "from", []any{"EPOCH", "L2 BLOCK", "ROOT"}, func(root protocol.Root) []any {
 		return []any{root.Epoch, root.L2BlockNumber, root.Root}
 	})
-}
-
-// selectCertifiedStart returns from, unless its root has no certificate and a voter's check has stopped before it.
-// It then returns the first of the last limit epochs that the voter has confirmed.
-func selectCertifiedStart(
-	ctx context.Context, getPage client.PageFunc[protocol.Root], check protocol.RootCheck,
-	from protocol.Uint64, limit int,
-) protocol.Uint64 {
-	const probeTimeout = 2 * time.Second
-	if check.Problem == "" || check.ConfirmedEpoch >= from {
-		return from
-	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if _, err := getPage(ctx, from, 1); err == nil || ctx.Err() == nil {
-		return from
-	}
-	return max(check.ConfirmedEpoch+1, protocol.Uint64(limit)) - protocol.Uint64(limit)
-}
-
-// laterPageTimeout ends a list at a root without a certificate, for which a request would wait.
-const laterPageTimeout = 5 * time.Second
-
-// collectRoots joins the pages of at most limit roots. If a later page is unavailable, Next is its first epoch.
-func collectRoots(
-	ctx context.Context, getPage client.PageFunc[protocol.Root], from protocol.Uint64, limit int,
-) (protocol.Page[protocol.Root], error) {
-	page, err := getPage(ctx, from, limit)
-	for err == nil && page.Next != nil && len(page.Items) < limit {
-		pageContext, cancel := context.WithTimeout(ctx, laterPageTimeout)
-		part, err := getPage(pageContext, from+protocol.Uint64(len(page.Items)), limit-len(page.Items))
-		cancel()
-		if errors.Is(err, client.ErrInvalidResponse) {
-			return page, err
-		} else if err != nil || len(part.Items) == 0 {
-			break
-		}
-		page = protocol.Page[protocol.Root]{Items: append(page.Items, part.Items...), Next: part.Next}
-	}
-	return page, err
 }
 
 // getFirstEpoch returns --from, or else the first of the latest rootCount epochs.
@@ -162,7 +122,7 @@ func showEpochOfBlock(ctx context.Context, command *cli.Command, arbiter *client
 	}
 	epoch, err := arbiter.GetRootForBlock(ctx, protocol.Uint64(command.Uint64("block")))
 	if err == nil && epoch.State == protocol.EpochResolved {
-		err = checkCertified(ctx, arbiter, epoch)
+		err = audit.CheckCertified(ctx, arbiter, epoch)
 	}
 	if err != nil {
 		return err
@@ -182,20 +142,6 @@ func showEpochOfBlock(ctx context.Context, command *cli.Command, arbiter *client
 			table.AddRow("waits for", endorsementNotice)
 		}
 	})
-}
-
-// checkCertified compares epoch.Root, which has no signatures, with the epoch's certified root.
-func checkCertified(ctx context.Context, arbiter *client.Client, epoch protocol.Epoch) error {
-	certified, err := arbiter.GetRoot(ctx, epoch.Epoch)
-	if err == nil && (certified == nil || certified.Root != *epoch.Root) {
-		return fmt.Errorf(
-			"%w: root %s of epoch %d has no certificate",
-			client.ErrInvalidResponse,
-			epoch.Root,
-			epoch.Epoch,
-		)
-	}
-	return err
 }
 
 func followRoots(ctx context.Context, command *cli.Command) error {

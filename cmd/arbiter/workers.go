@@ -14,6 +14,7 @@ import (
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/backup"
 	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/members"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
@@ -106,7 +107,7 @@ func replaceWorkerCredential(ctx context.Context, command *cli.Command) error {
 	defer cancel()
 	admin := replica.Admin{Addresses: found.ListVoterAddresses(), TLS: operator.NewClientConfig(pki.RoleReplica, "")}
 	certificate, err := found.ReplaceWorkerCredential(func(serial protocol.Hash) error {
-		if err := retryAdminRequest(ctx, func() error { return admin.RevokeCertificate(ctx, serial) }); err != nil {
+		if err := members.RetryRequest(ctx, func() error { return admin.RevokeCertificate(ctx, serial) }); err != nil {
 			return fmt.Errorf("revoke certificate %s: %w", serial, err)
 		}
 		return backup.ExtendOperatorRecord(found, protocol.BridgeRecord{RevokedCertificates: []protocol.Hash{serial}})

@@ -1,4 +1,4 @@
-package main
+package reconcile
 
 import (
 	"context"
@@ -9,15 +9,15 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/ops/deployment"
-	"arbiter/internal/ops/reconcile"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
-// recordTrustedHistory fails unless the history is complete. A repeated upgrade completes it.
-func recordTrustedHistory(
+// RecordTrustedHistory writes the trusted history of an upgraded deployment. It fails unless the history is complete. A
+// repeated upgrade completes it.
+func RecordTrustedHistory(
 	ctx context.Context, output io.Writer, loaded *deployment.Deployment, change *deployment.Change,
 	confirmedTotal protocol.Amount,
 ) error {
@@ -73,7 +73,7 @@ func readVotersHistory(
 		return err
 	}
 	defer arbiter.Close()
-	var voters []reconcile.HistorySource
+	var voters []HistorySource
 	for index := range endpoints.ArbiterURLs {
 		voters = append(voters, arbiter.SingleAttempt(index))
 	}
@@ -81,7 +81,7 @@ func readVotersHistory(
 	if err != nil {
 		return err
 	}
-	var nodes []reconcile.RootSource
+	var nodes []RootSource
 	for _, url := range opstack.RemoveDuplicateURLs(append(loaded.GetChainURLs(), network.GetRollupURLs()...)) {
 		node := dialer.NewNode(url, &domain.Genesis)
 		defer node.Close()
@@ -90,17 +90,17 @@ func readVotersHistory(
 	// The first file describes an earlier version, which tolerated no faulty host, and whose epochs may be pruned.
 	isFirstFile := history.Version == 0 && domain.RuleVersion < protocol.RuleVersion3
 	previousRoots := slices.Clone(history.Roots)
-	err = reconcile.ExtendTrustedHistory(ctx, history, voters)
+	err = ExtendTrustedHistory(ctx, history, voters)
 	if err != nil && !isFirstFile {
-		err = reconcile.ExtendPartlyCertifiedHistory(ctx, history, domain, voters)
+		err = ExtendPartlyCertifiedHistory(ctx, history, domain, voters)
 	}
 	switch {
 	case isFirstFile && err != nil:
-		return reconcile.ExtendUncertifiedHistory(ctx, history, domain, voters, nodes)
+		return ExtendUncertifiedHistory(ctx, history, domain, voters, nodes)
 	case isFirstFile:
-		return reconcile.CheckRetainedLinks(ctx, history.Roots, nodes)
+		return CheckRetainedLinks(ctx, history.Roots, nodes)
 	case err == nil:
-		return reconcile.CheckNewLinks(ctx, previousRoots, history.Roots, nodes)
+		return CheckNewLinks(ctx, previousRoots, history.Roots, nodes)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package main
+package audit_test
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/audit"
 	"arbiter/protocol"
 )
 
@@ -29,14 +30,14 @@ func TestRootListJoinsPagesAndEndsAtAnUncertifiedRoot(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for limit, expectedCount := range map[int]int{300: 300, 1000: certifiedEpoch} {
-			page, err := collectRoots(ctx, getPage, 1, limit)
+			page, err := audit.CollectRoots(ctx, getPage, 1, limit)
 			require.NoError(t, err)
 			require.Len(t, page.Items, expectedCount)
 			require.EqualValues(t, expectedCount, page.Items[expectedCount-1].Epoch)
 			require.EqualValues(t, expectedCount+1, *page.Next)
 		}
 		require.NoError(t, ctx.Err())
-		_, err := collectRoots(ctx, getPage, certifiedEpoch+1, 1)
+		_, err := audit.CollectRoots(ctx, getPage, certifiedEpoch+1, 1)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
@@ -51,8 +52,8 @@ func TestDefaultRootListStartsBeforeTheUncertifiedRoots(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		check := protocol.RootCheck{ConfirmedEpoch: certifiedEpoch, Problem: "the rollup node disagrees"}
-		require.EqualValues(t, 31, selectCertifiedStart(t.Context(), getPage, check, 60, 20))
+		require.EqualValues(t, 31, audit.SelectCertifiedStart(t.Context(), getPage, check, 60, 20))
 		check.ConfirmedEpoch = 10 // The other voters have certified the later roots.
-		require.EqualValues(t, 40, selectCertifiedStart(t.Context(), getPage, check, 40, 20))
+		require.EqualValues(t, 40, audit.SelectCertifiedStart(t.Context(), getPage, check, 40, 20))
 	})
 }

@@ -1,0 +1,30 @@
+package l1admin
+
+import (
+	"context"
+	"fmt"
+
+	"arbiter/internal/l1"
+	"arbiter/protocol"
+)
+
+// SignSignerChange returns the change from the contracts' signers in progress to signers, with the signatures of
+// outgoing.
+func (s *Session) SignSignerChange(
+	ctx context.Context, progress l1.Progress, signers []protocol.Address, outgoing []protocol.DigestSigner,
+) (protocol.SignerChange, error) {
+	// The next version is far below those of a restored cluster, whose own changes therefore remain acceptable.
+	change := protocol.SignerChange{Version: protocol.Uint64(progress.SignerVersion + 1), Signers: signers}
+	digest := s.Domain.HashSigners(change.Version, change.Signers)
+	for _, signer := range outgoing {
+		signature, err := signer.SignDigestContext(ctx, digest)
+		if err != nil {
+			return change, fmt.Errorf("sign the change with %s: %w", signer.Address(), err)
+		}
+		change.Signatures = append(change.Signatures, signature)
+	}
+	if !s.Domain.IsSignerChangeCertified(change, progress.Signers) {
+		return change, fmt.Errorf("--old-key names no majority of the contracts' signers %v", progress.Signers)
+	}
+	return change, nil
+}
