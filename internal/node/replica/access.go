@@ -60,18 +60,21 @@ func (r *Replica) proposeCommand(command tournament.Command, done func(tournamen
 		return errNonVoting
 	}
 	version := current.GetState().RuleVersion
-	if version < protocol.LatestRuleVersion && version < getRequiredVersion(command) {
+	if version < protocol.LatestRuleVersion && version < r.getRequiredVersion(command) {
 		return newUpgradeError("this request", version)
 	}
 	return current.SubmitCommands(&pendingCommand{command: command, done: done})
 }
 
-func getRequiredVersion(command tournament.Command) protocol.Uint64 {
+func (r *Replica) getRequiredVersion(command tournament.Command) protocol.Uint64 {
 	switch {
 	case command.Internal != nil && command.Internal.RuleVersion == 0:
 		return protocol.RuleVersion2
-	case command.Governance != nil && (command.Governance.IsCombined() || command.Governance.Revoke != nil):
-		return protocol.RuleVersion3 // Under version 2, a revocation can end the fallback window.
+	case command.Governance != nil && command.Governance.IsCombined():
+		return protocol.RuleVersion3
+	case command.Governance != nil && command.Governance.Revoke != nil && r.options.MinPeerRuleVersion != 0:
+		// Under version 2, a revocation can end the fallback window. This replica leaves that version once it leads.
+		return protocol.RuleVersion3
 	case command.Release != nil && command.Release.Proof != nil:
 		return protocol.RuleVersion3
 	}

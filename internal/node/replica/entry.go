@@ -74,7 +74,7 @@ func (r *Replica) checkNonVoterEntry(data []byte) (cosignatureCount int, err err
 	}
 	version := r.host.GetState().RuleVersion
 	for _, command := range decoded.commands {
-		if version < getRequiredVersion(command) {
+		if version < r.getRequiredVersion(command) {
 			return 0, newUpgradeError("command "+command.ID.Hex(), version)
 		}
 		identified, err := r.Domain().Identify(command.Submission) // It refuses internal commands.

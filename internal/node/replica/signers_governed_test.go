@@ -327,6 +327,8 @@ func TestUpgradedVoterLeavesAnOutdatedMajorityUnharmed(t *testing.T) {
 func TestRevocationIsRefusedUnderRuleVersion2(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := startOutdatedCluster(t, 0)
+		cluster.nodes[0].restartWith(func(options *Options) { options.MinPeerRuleVersion = protocol.RuleVersion2 })
+		cluster.nodes[0].readSummary()
 		action := &protocol.Governance{Number: 2, Revoke: &protocol.Revocation{Keys: []protocol.Address{{1}}}}
 		action.Signatures = []protocol.Signature{cluster.governor.SignDigest(cluster.domain.HashGovernance(action))}
 		command, err := cluster.nodes[0].newCommand(protocol.Submission{Governance: action})
