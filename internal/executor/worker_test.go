@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -21,15 +20,10 @@ import (
 )
 
 func serveInbox(t *testing.T, inbox *tasklog.Inbox) *grpc.ClientConn {
-	return serveLimitedInbox(t, inbox, newMessageLimiter())
-}
-
-func serveLimitedInbox(t *testing.T, inbox *tasklog.Inbox, limiter *rate.Limiter) *grpc.ClientConn {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
-	registrar := limitedRegistrar{server, func() *rate.Limiter { return limiter }}
-	workerpb.RegisterRecordsServer(registrar, newRecordsService(inbox))
+	workerpb.RegisterRecordsServer(server, newRecordsService(inbox))
 	go server.Serve(listener) //nolint:errcheck // It returns when the server is stopped.
 	t.Cleanup(server.Stop)
 	connection, err := grpc.NewClient(listener.Addr().String(),
@@ -83,18 +77,6 @@ func TestInvalidSnapshotEndsItsUpload(t *testing.T) {
 		require.Equal(t, codes.InvalidArgument, status.Code(err), name)
 	}
 	require.Zero(t, inbox.GetSnapshot(tasklog.InboxCursor{}).InboxCursor)
-}
-
-func TestInvalidMessageCountsAgainstTheWorkersLimit(t *testing.T) {
-	t.Parallel()
-	const unitCount = 100
-	limiter := rate.NewLimiter(1e-6, maxWorkerCount)
-	stream, err := workerpb.NewRecordsClient(serveLimitedInbox(t, new(tasklog.Inbox), limiter)).Upload(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(&workerpb.Snapshot{Json: make([]byte, unitCount*messageUnitSize)}))
-	_, err = stream.CloseAndRecv()
-	require.Equal(t, codes.InvalidArgument, status.Code(err))
-	require.InDelta(t, maxWorkerCount-unitCount-2, limiter.Tokens(), 0.1)
 }
 
 func TestListShowsTheWorstStateAndEveryHolderOfAnID(t *testing.T) {

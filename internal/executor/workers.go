@@ -9,7 +9,6 @@ import (
 
 	"arbiter/internal/executor/workerpb"
 	"arbiter/internal/fleet/fleetpb"
-	"arbiter/internal/fleet/wire"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/tasklog"
@@ -24,11 +23,11 @@ func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity, runti
 		return err
 	}
 	server := transport.NewServer()
-	server.LimitCallers(wire.MaxMessageSize)
+	server.LimitCallers(workerLimits)
 	server.SetCertificateCheck(func(certificate *x509.Certificate) error {
 		return pki.CheckNotRevoked(certificate, h.rules.revocations.GetSerials())
 	})
-	registrar := limitedRegistrar{server.ForRole(pki.RoleWorker), newMessageLimiter}
+	registrar := limitedRegistrar{server.ForRole(pki.RoleWorker)}
 	fleetpb.RegisterFleetServer(registrar, fleetService{handler: h})
 	h.data.registerCoordinator(registrar)
 	addWorkerGauges(runtime, h.queue)

@@ -7,8 +7,8 @@ const (
 	ReportInterval = 200 * time.Millisecond
 	// MaxSlotCount limits the slots of one worker.
 	MaxSlotCount = 1024
-	// MaxReportedResults exceeds what one worker's slots can finish between two reports.
-	MaxReportedResults = MaxSlotCount
+	// MaxReportedResults keeps the reports of thousands of workers that reconnect at once within an executor's backlog.
+	MaxReportedResults = 128
 )
 
 // Order is a message from a planner to a worker. The worker ignores a Cancel that Status.IsCancellable forbids, and a

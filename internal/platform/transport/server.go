@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -26,12 +27,6 @@ const (
 	windowSize = 16 << 20
 	bufferSize = 256 << 10
 
-	// These bound what one of many untrusted callers can make a server hold.
-	smallWindowSize = 64 << 10
-	smallBufferSize = 4 << 10
-	maxSmallStreams = 8
-	maxHeaderSize   = 4 << 10
-
 	keepaliveInterval = 10 * time.Second
 )
 
@@ -43,8 +38,8 @@ type Server struct {
 	checkCertificate func(*x509.Certificate) error
 	// refusalHandlers holds the arguments of SetRefusalHandler, by full method name.
 	refusalHandlers map[string]func(Stream)
-	// limits override the options that suit a few trusted callers with large messages.
-	limits []grpc.ServerOption
+	// limiter is nil unless LimitCallers has been called.
+	limiter *callerLimiter
 }
 
 // NewServer returns a server without methods.
@@ -60,16 +55,6 @@ func NewServer() *Server {
 // SetCertificateCheck installs a check of the caller's certificate. It runs for each call, and for each message of a
 // stream, so that a revocation also ends the use of an established connection.
 func (s *Server) SetCertificateCheck(check func(*x509.Certificate) error) { s.checkCertificate = check }
-
-// LimitCallers prepares the server for thousands of untrusted callers, whose messages have at most messageSize bytes.
-func (s *Server) LimitCallers(messageSize int) {
-	s.limits = []grpc.ServerOption{
-		grpc.MaxRecvMsgSize(messageSize), grpc.MaxConcurrentStreams(maxSmallStreams),
-		grpc.MaxHeaderListSize(maxHeaderSize),
-		grpc.StaticStreamWindowSize(smallWindowSize), grpc.StaticConnWindowSize(smallWindowSize),
-		grpc.ReadBufferSize(smallBufferSize), grpc.WriteBufferSize(smallBufferSize),
-	}
-}
 
 // SetRefusalHandler lets handle use a stream of method whose caller has the required role but fails the certificate
 // check. The stream then ends with the error of that check.
@@ -99,8 +84,14 @@ func (r registrar) RegisterService(service *grpc.ServiceDesc, implementation any
 // Serve accepts connections until ctx ends. tlsConfig must verify client certificates.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	limited := newHandshakeListener(listener)
+	handshakes := limitedCredentials{credentials.NewTLS(tlsConfig), limited}
+	var limits []grpc.ServerOption
+	if s.limiter != nil {
+		limited.Listener = pacedListener{listener, rate.NewLimiter(maxHandshakeRate, maxPendingHandshakes)}
+		limits = s.limiter.listOptions(handshakes)
+	}
 	server := grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(limitedCredentials{credentials.NewTLS(tlsConfig), limited}),
+		grpc.Creds(handshakes),
 		grpc.UnaryInterceptor(s.interceptCall),
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.MaxRecvMsgSize(maxMessageSize),
@@ -108,7 +99,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 		grpc.ReadBufferSize(bufferSize), grpc.WriteBufferSize(bufferSize),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	}, s.limits...)...)
+	}, limits...)...)
 	for service, implementation := range s.services {
 		server.RegisterService(service, implementation)
 	}

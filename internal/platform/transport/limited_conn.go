@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"crypto/x509"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	frameHeaderSize = 9
+	// A frame has a weight of 1, plus 1 for each frameUnitSize bytes. One that opens a stream has streamWeight more.
+	frameUnitSize = 1 << 10
+	streamWeight  = 20
+
+	// A caller whose certificate is refused has this time and this weight of frames to learn why.
+	refusalTimeout = time.Second
+	refusalWeight  = 10 * streamWeight
+)
+
+// limitedConn is a TLS connection whose reads count against its limiter.
+type limitedConn struct {
+	net.Conn
+	plain       net.Conn
+	limiter     *callerLimiter
+	endpoints   string
+	caller      *x509.Certificate
+	backlogSize int64
+	closed      chan struct{}
+	closeOnce   sync.Once
+
+	// The reading goroutine owns these. refusedWeight is that of the frames since the certificate was first refused.
+	scanner       frameScanner
+	refusedWeight int
+}
+
+func (c *limitedConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	weight, dataSize := c.scanner.scanBytes(buffer[:size])
+	if dataSize > 0 {
+		c.limiter.changeBacklog(c, int64(dataSize))
+	}
+	// A revoked certificate takes nothing from the rate and the connections that the other callers share.
+	if refusal := c.limiter.server.checkCertificate(c.caller); refusal != nil {
+		if c.refusedWeight == 0 {
+			time.AfterFunc(refusalTimeout, func() { _ = c.Close() })
+		}
+		if c.refusedWeight += max(1, weight); c.refusedWeight > refusalWeight {
+			return 0, refusal
+		}
+		return size, err
+	}
+	// A read without a frame header costs a system call too.
+	frames := c.limiter.frames
+	if delay := frames.ReserveN(time.Now(), min(max(1, weight), frames.Burst())).Delay(); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-c.closed:
+			return 0, net.ErrClosed
+		}
+	}
+	return size, err
+}
+
+// Close sends no TLS alert, which would wait for a caller that does not read.
+func (c *limitedConn) Close() error {
+	c.closeOnce.Do(func() { close(c.closed) })
+	c.limiter.mutex.Lock()
+	c.limiter.removeConnection(c)
+	c.limiter.mutex.Unlock()
+	return c.plain.Close()
+}
+
+// frameScanner follows the frame boundaries in what an HTTP/2 client sends.
+type frameScanner struct {
+	header     [frameHeaderSize]byte
+	headerSize int
+	// payloadSize is the rest of the current frame, or of the preface.
+	payloadSize int
+	isData      bool
+}
+
+func newFrameScanner() frameScanner { return frameScanner{payloadSize: len(http2.ClientPreface)} }
+
+// scanBytes returns the weight of the frames that begin in the next bytes, and how many of those belong to messages.
+func (s *frameScanner) scanBytes(rest []byte) (weight, dataSize int) {
+	for len(rest) > 0 {
+		if size := min(s.payloadSize, len(rest)); size > 0 {
+			if s.payloadSize, rest = s.payloadSize-size, rest[size:]; s.isData {
+				dataSize += size
+			}
+			continue
+		}
+		size := copy(s.header[s.headerSize:], rest)
+		if s.headerSize, rest = s.headerSize+size, rest[size:]; s.headerSize < frameHeaderSize {
+			break
+		}
+		kind := http2.FrameType(s.header[3])
+		s.headerSize, s.isData = 0, kind == http2.FrameData
+		s.payloadSize = int(s.header[0])<<16 | int(s.header[1])<<8 | int(s.header[2])
+		// gRPC ends the connection at a longer frame, without reading it.
+		if weight += 1 + min(s.payloadSize, 16<<10)/frameUnitSize; kind == http2.FrameHeaders {
+			weight += streamWeight
+		}
+	}
+	return weight, dataSize
+}

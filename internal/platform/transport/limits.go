@@ -1,0 +1,196 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+)
+
+const (
+	smallWindowSize = 64 << 10
+	smallBufferSize = 4 << 10
+	maxSmallStreams = 8
+	maxHeaderSize   = 4 << 10
+	// A list of empty elements takes about 50 times its size once it is decoded, so larger messages take turns.
+	maxSmallMessageSize = 16 << 10
+	// maxHandshakeRate is per second, and takes about half a core.
+	maxHandshakeRate = 1000
+)
+
+// Limits bound the memory and the CPU time that thousands of untrusted callers can take from a server together.
+type Limits struct {
+	MessageSize int
+	// BacklogSize limits the bytes of messages that have arrived, also in part, and that no handler has finished with.
+	// Above it the server closes the connection that has the most.
+	BacklogSize int64
+	// FrameRate limits the HTTP/2 frames that the server reads in a second. frameScanner has their weights.
+	FrameRate int
+}
+
+// LimitCallers prepares a server that has only stream methods for untrusted callers.
+func (s *Server) LimitCallers(limits Limits) {
+	s.limiter = &callerLimiter{
+		Limits: limits, server: s, frames: rate.NewLimiter(rate.Limit(limits.FrameRate), limits.FrameRate),
+		decoder: semaphore.NewWeighted(1), connections: map[string]*limitedConn{},
+	}
+}
+
+// callerLimiter applies Limits below gRPC, which would otherwise buffer a window and a partial message for each stream,
+// and handle any number of frames that reach no handler.
+type callerLimiter struct {
+	Limits
+	server *Server
+	frames *rate.Limiter
+	// decoder is held while a message of over maxSmallMessageSize bytes is decoded.
+	decoder *semaphore.Weighted
+
+	// mutex guards the following fields, and the backlogSize of each connection.
+	mutex sync.Mutex
+	// connections holds the open ones by their endpoints, and backlogSize is the sum of theirs.
+	connections map[string]*limitedConn
+	backlogSize int64
+}
+
+// listOptions returns the options that override those for a few trusted callers with large messages.
+func (l *callerLimiter) listOptions(inner credentials.TransportCredentials) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.Creds(limitingCredentials{inner, l}),
+		grpc.ChainStreamInterceptor(l.interceptStream),
+		grpc.MaxRecvMsgSize(l.MessageSize), grpc.MaxConcurrentStreams(maxSmallStreams),
+		grpc.MaxHeaderListSize(maxHeaderSize),
+		grpc.StaticStreamWindowSize(smallWindowSize), grpc.StaticConnWindowSize(smallWindowSize),
+		grpc.ReadBufferSize(smallBufferSize), grpc.WriteBufferSize(smallBufferSize),
+	}
+}
+
+// changeBacklog adds size, which can be negative, to the backlog of an open connection.
+func (l *callerLimiter) changeBacklog(c *limitedConn, size int64) {
+	if largest := l.addBacklog(c, size); largest != nil {
+		_ = largest.Close()
+	}
+}
+
+// addBacklog returns the connection to close, or nil.
+func (l *callerLimiter) addBacklog(c *limitedConn, size int64) (largest *limitedConn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connections[c.endpoints] != c {
+		return nil
+	}
+	c.backlogSize += size
+	if l.backlogSize += size; l.backlogSize <= l.BacklogSize {
+		return nil
+	}
+	for _, other := range l.connections {
+		if largest == nil || other.backlogSize > largest.backlogSize {
+			largest = other
+		}
+	}
+	l.removeConnection(largest)
+	return largest
+}
+
+// removeConnection requires the mutex.
+func (l *callerLimiter) removeConnection(c *limitedConn) {
+	if l.connections[c.endpoints] == c {
+		delete(l.connections, c.endpoints)
+		l.backlogSize -= c.backlogSize
+	}
+}
+
+func describeEndpoints(local, remote net.Addr) string { return local.String() + " " + remote.String() }
+
+func (l *callerLimiter) interceptStream(
+	service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler,
+) error {
+	caller, _ := peer.FromContext(stream.Context())
+	l.mutex.Lock()
+	c := l.connections[describeEndpoints(caller.LocalAddr, caller.Addr)]
+	l.mutex.Unlock()
+	if c == nil {
+		return net.ErrClosed
+	}
+	limited := &limitedStream{ServerStream: stream, connection: c}
+	defer limited.releaseMessage()
+	return handle(service, limited)
+}
+
+// limitedStream counts a message in its connection's backlog until the handler asks for the next one. The unread data
+// of an ended stream stays counted, which only makes its connection an earlier choice for closing.
+type limitedStream struct {
+	grpc.ServerStream
+	connection *limitedConn
+	heldSize   atomic.Int64
+}
+
+func (s *limitedStream) releaseMessage() {
+	if size := s.heldSize.Swap(0); size > 0 {
+		s.connection.limiter.changeBacklog(s.connection, -size)
+	}
+}
+
+// RecvMsg relies on the absence of a registered gRPC compressor, so that a message is as long as it was on the wire.
+func (s *limitedStream) RecvMsg(message any) error {
+	const prefixSize = 5
+	s.releaseMessage()
+	var opaque emptypb.Empty
+	if err := s.ServerStream.RecvMsg(&opaque); err != nil {
+		return err
+	}
+	encoded := opaque.ProtoReflect().GetUnknown()
+	s.heldSize.Store(prefixSize + int64(len(encoded)))
+	if decoder := s.connection.limiter.decoder; len(encoded) > maxSmallMessageSize {
+		if err := decoder.Acquire(s.Context(), 1); err != nil {
+			return err
+		}
+		defer decoder.Release(1)
+	}
+	target, _ := message.(proto.Message)
+	return proto.Unmarshal(encoded, target)
+}
+
+// limitingCredentials wraps each connection after its handshake.
+type limitingCredentials struct {
+	credentials.TransportCredentials
+	limiter *callerLimiter
+}
+
+func (c limitingCredentials) ServerHandshake(plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secure, info, err := c.TransportCredentials.ServerHandshake(plain)
+	if err != nil {
+		return nil, nil, err
+	}
+	l := c.limiter
+	limited := &limitedConn{
+		Conn: secure, plain: plain, limiter: l, closed: make(chan struct{}), scanner: newFrameScanner(),
+		endpoints: describeEndpoints(plain.LocalAddr(), plain.RemoteAddr()),
+		caller:    info.(credentials.TLSInfo).State.PeerCertificates[0],
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if previous := l.connections[limited.endpoints]; previous != nil {
+		l.removeConnection(previous) // The kernel has already closed it.
+	}
+	l.connections[limited.endpoints] = limited
+	return limited, info, nil
+}
+
+// pacedListener limits the rate of handshakes. The kernel queues the connections that wait.
+type pacedListener struct {
+	net.Listener
+	handshakes *rate.Limiter
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	time.Sleep(l.handshakes.Reserve().Delay())
+	return l.Listener.Accept()
+}
