@@ -32,8 +32,9 @@ type call struct {
 	caller protocol.Address
 	class  fleet.Class
 	noWait bool
-	// dueEpoch is Request.DueEpoch.
+	// dueEpoch and leadTime are those of Request.
 	dueEpoch protocol.Uint64
+	leadTime time.Duration
 	// distrustsNodes lets only the executor's own execution confirm the result.
 	distrustsNodes bool
 	// onFinish, unless it is nil, is called under the queue's mutex once the job has its outcome.
@@ -97,6 +98,7 @@ func (q *queue) addCall(now time.Time, job Job, c *call) error {
 		q.entries[key], q.entriesByJob[e.job] = e, e
 	}
 	c.entry, e.calls = e, append(e.calls, c)
+	e.job.LeadTime = max(e.job.LeadTime, c.leadTime)
 	q.reviewEntry(e)
 	if needsRead {
 		q.requestTrace(e)

@@ -120,6 +120,7 @@ func describeCall(caller protocol.Address, request *queuepb.Request) *call {
 	c := &call{
 		caller: caller, noWait: request.GetJob().GetNoWait(), dueEpoch: protocol.Uint64(request.GetDueEpoch()),
 		distrustsNodes: purpose != PurposeRequired && purpose != PurposeOptional,
+		leadTime:       time.Duration(request.GetLeadTimeNs()),
 	}
 	switch {
 	case caller != ownProvers:

@@ -34,6 +34,8 @@ type Request struct {
 	Purpose Purpose
 	// DueEpoch, unless it is 0, gives the job the urgency of an earlier epoch that waits for it.
 	DueEpoch protocol.Uint64
+	// LeadTime is for how long the job has been among the prover's most urgent required ones.
+	LeadTime time.Duration
 	// NoWait fails with ErrBusy if the job would have to wait for one of the executor's own slots.
 	NoWait      bool
 	IsWithdrawn bool
@@ -134,7 +136,7 @@ func sendRequests(stream queuepb.Queue_OpenSessionClient, requests *mailbox.Mail
 func encodeRequest(request Request) *queuepb.Request {
 	encoded := &queuepb.Request{
 		Id: request.ID, Purpose: request.Purpose, DueEpoch: uint64(request.DueEpoch),
-		IsHandedOver: request.IsHandedOver,
+		IsHandedOver: request.IsHandedOver, LeadTimeNs: int64(request.LeadTime),
 	}
 	if !request.IsWithdrawn {
 		encoded.Job = encodeJob(request.Job, request.NoWait)

@@ -54,7 +54,11 @@ func (p *pool) startAttempt(j *poolJob, m *member, noWait bool) {
 
 func (a *attempt) buildRequest() executor.Request {
 	j := a.job
-	return executor.Request{ID: a.id, Job: j.Job, Purpose: j.purpose, DueEpoch: j.dueEpoch, NoWait: a.noWait}
+	request := executor.Request{ID: a.id, Job: j.Job, Purpose: j.purpose, DueEpoch: j.dueEpoch, NoWait: a.noWait}
+	if !j.leadStartTime.IsZero() {
+		request.LeadTime = time.Since(j.leadStartTime)
+	}
+	return request
 }
 
 func (a *attempt) changeCounts(delta int) {

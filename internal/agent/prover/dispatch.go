@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -33,6 +34,9 @@ type poolJob struct {
 	// turn orders the equally urgent jobs.
 	turn     uint64
 	attempts []*attempt
+	// leadStartTime is since when the job has been among the most urgent required ones, or zero. Workers can make the
+	// job change its planner, so the time that it has left to them must not begin again there.
+	leadStartTime time.Time
 	// formerMembers holds the executors in whose queue the job has been.
 	formerMembers []*member
 	// busy holds the executors that had no slot in the current offer.
@@ -189,6 +193,7 @@ func (p *pool) reviewJobs() {
 		}
 	}
 	p.rankMembers()
+	p.markLeadingJobs(now)
 	var waiting []*poolJob
 	for j := range p.jobs {
 		if !slices.ContainsFunc(j.attempts, (*attempt).isReliable) {
@@ -203,6 +208,20 @@ func (p *pool) reviewJobs() {
 		p.offerJob(j)
 	}
 	p.sendRequests()
+}
+
+func (p *pool) markLeadingJobs(now time.Time) {
+	first := fleet.Rank{Class: fleet.ClassRequired, Epoch: math.MaxUint64}
+	for j := range p.jobs {
+		if rank := j.getRank(); rank.CompareGroups(first) < 0 {
+			first = rank
+		}
+	}
+	for j := range p.jobs {
+		if j.leadStartTime.IsZero() && j.getRank().CompareGroups(first) == 0 {
+			j.leadStartTime = now
+		}
+	}
 }
 
 // withdrawRedundantAttempts leaves a job to the first planner once that advances. A paused planner keeps it, because

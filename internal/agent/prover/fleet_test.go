@@ -279,3 +279,20 @@ func TestPromotionDoesNotRestartTheJobOfAGuest(t *testing.T) {
 		require.Equal(t, 1, f.countJobs())
 	})
 }
+
+func TestJobTellsItsNextPlannerForHowLongItHasLed(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		f.startFleet(t)
+		for segment := range protocol.Uint64(2) {
+			f.startJob(schedule.Job{Epoch: 1 + segment, Segment: segment})
+		}
+		time.Sleep(proofCost / 2)
+		next := f.executors[0]
+		next.setFleetSlots(segmentCount)
+		time.Sleep(time.Second)
+		require.Zero(t, next.getLastRequest().LeadTime)
+		require.Len(t, next.requests, 2)
+		require.InDelta(t, proofCost/2, next.requests[0].LeadTime, float64(time.Second/2))
+	})
+}

@@ -130,7 +130,9 @@ type Request struct {
 	// Unless it is 0, the job has the urgency of this earlier epoch, which waits for it.
 	DueEpoch uint64 `protobuf:"varint,4,opt,name=due_epoch,json=dueEpoch,proto3" json:"due_epoch,omitempty"`
 	// With a withdrawal: another planner continues the job, and needs its running tasks.
-	IsHandedOver  bool `protobuf:"varint,5,opt,name=is_handed_over,json=isHandedOver,proto3" json:"is_handed_over,omitempty"`
+	IsHandedOver bool `protobuf:"varint,5,opt,name=is_handed_over,json=isHandedOver,proto3" json:"is_handed_over,omitempty"`
+	// For how long the job has been among the prover's most urgent required ones, at any planner.
+	LeadTimeNs    int64 `protobuf:"varint,6,opt,name=lead_time_ns,json=leadTimeNs,proto3" json:"lead_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *Request) GetIsHandedOver() bool {
 		return x.IsHandedOver
 	}
 	return false
+}
+
+func (x *Request) GetLeadTimeNs() int64 {
+	if x != nil {
+		return x.LeadTimeNs
+	}
+	return 0
 }
 
 type Update struct {
@@ -523,13 +532,15 @@ const file_executor_queuepb_queue_proto_rawDesc = "" +
 	"\n" +
 	"\x1cexecutor/queuepb/queue.proto\x12\x10arbiter.queue.v1\x1a\"executor/executorpb/executor.proto\"A\n" +
 	"\bRequests\x125\n" +
-	"\brequests\x18\x01 \x03(\v2\x19.arbiter.queue.v1.RequestR\brequests\"\xc6\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x19.arbiter.queue.v1.RequestR\brequests\"\xe8\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x03job\x18\x02 \x01(\v2!.arbiter.executor.v2.ProveRequestR\x03job\x123\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x19.arbiter.queue.v1.PurposeR\apurpose\x12\x1b\n" +
 	"\tdue_epoch\x18\x04 \x01(\x04R\bdueEpoch\x12$\n" +
-	"\x0eis_handed_over\x18\x05 \x01(\bR\fisHandedOver\"\xac\x01\n" +
+	"\x0eis_handed_over\x18\x05 \x01(\bR\fisHandedOver\x12 \n" +
+	"\flead_time_ns\x18\x06 \x01(\x03R\n" +
+	"leadTimeNs\"\xac\x01\n" +
 	"\x06Update\x129\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1b.arbiter.queue.v1.HeartbeatR\theartbeat\x125\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x19.arbiter.queue.v1.OutcomeR\boutcomes\x120\n" +

@@ -38,8 +38,9 @@
 //
 // Keyless workers can return under new IDs, so a job counts their failed attempts instead. It then uses only those that
 // have delivered a correct leaf, and then none. If they still hold up the oldest epoch, the executors prove its jobs a
-// second time, early enough for the bound of one proof's time for each bond. No part of theirs discards an executor's
-// running task that it does not contain.
+// second time, early enough for the bound of one proof's time for each bond. That time continues across planners,
+// because the workers can make the provers change theirs. No part of theirs discards an executor's running task that it
+// does not contain.
 //
 // Whatever an executor or another planner does, a job relies on it only for the time after which an unsplit proof would
 // be overdue. So a stolen executor delays a job by at most twice that time.

@@ -26,7 +26,8 @@ type epochClock struct {
 	finishedCount int
 }
 
-// getAllowance returns the time that one job may leave to the keyless workers.
+// getAllowance returns the time that one job may leave to the keyless workers. It has a margin for the CPU time that
+// their messages take from the executors, and for a change of the planner.
 func (p *Planner) getAllowance(j *Job) time.Duration {
 	slotCount := 0
 	for _, w := range p.executors {
@@ -37,7 +38,7 @@ func (p *Planner) getAllowance(j *Job) time.Duration {
 	leafCount := max(1, min(slotCount, p.layout.CountSteps(), 1+p.countCuts(p.model.Total*overheadPercent/100)))
 	proofTime := p.model.Execute() + p.getLeafCost((p.layout.CountSteps()+leafCount-1)/leafCount) +
 		time.Duration(bits.Len(uint(leafCount-1)))*p.model.Join() + p.model.Wrap()
-	return max(0, p.model.Total-proofTime*11/10)
+	return max(0, p.model.Total-proofTime*5/4)
 }
 
 func (f *fallback) countFinishedJob(j *Job) {
@@ -63,10 +64,17 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 	} else {
 		clock.leadTime += elapsedTime
 	}
+	for _, j := range group {
+		clock.leadTime = max(clock.leadTime, j.LeadTime)
+	}
 	if !slices.Contains(group, f.original) {
 		p.endFallback()
-		index := slices.IndexFunc(group, involvesKeylessWorker)
-		if index < 0 || clock.leadTime < p.getAllowance(group[index])*time.Duration(len(group)+clock.finishedCount) {
+		if clock.leadTime < p.getAllowance(group[0])*time.Duration(len(group)+clock.finishedCount) {
+			return
+		}
+		excludeKeylessWorkers(group)
+		index := slices.IndexFunc(group, p.needsFallback)
+		if index < 0 {
 			return
 		}
 		f.original, f.job = group[index], p.newJob(group[index].Job, group[index].Rank, true)
@@ -78,15 +86,29 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 	p.chargeWaitTime(f.job, elapsedTime)
 }
 
-// involvesKeylessWorker also counts a worker that only sends results, because each of its parts costs a join.
-func involvesKeylessWorker(j *Job) bool {
-	return j.proof.hasKeylessResult ||
-		slices.ContainsFunc(j.proof.runs, func(r *run) bool { return !r.worker.IsExecutor() })
+// excludeKeylessWorkers leaves to the executors each overdue proof that they have begun alone. A worker could otherwise
+// join it just before its end, when a second proof would be too late.
+func excludeKeylessWorkers(group []*Job) {
+	for _, j := range group {
+		f := j.proof
+		hasBegun := len(j.parts) > 0 || slices.ContainsFunc(f.runs, func(r *run) bool { return r.Kind == fleet.KindLeaf })
+		f.excludesKeyless = f.excludesKeyless || (hasBegun && !f.involvesKeyless)
+	}
+}
+
+// needsFallback reports whether keyless workers can delay an overdue job, or another planner has begun its second
+// proof. Even a worker that takes no task has that effect, because its free slots make the leaves shorter.
+func (p *Planner) needsFallback(j *Job) bool {
+	key := proofKey{j.RemoveSeal(), true}
+	return !j.proof.excludesKeyless &&
+		(j.proof.involvesKeyless || p.keylessSlotCount > 0 || p.proofs[key] != nil || p.idleProofs.Contains(key))
 }
 
 // yieldsToFallback reports whether the second proof takes the slot of a task of its own group. getAllowance leaves no
 // time to wait for a leaf.
-func yieldsToFallback(r *run) bool { return r.Kind == fleet.KindLeaf && !r.IsFallback }
+func yieldsToFallback(r *run) bool {
+	return r.Kind == fleet.KindLeaf && !r.IsFallback && !r.proof.excludesKeyless
+}
 
 func (p *Planner) endFallback() {
 	if f := &p.fallback; f.job != nil {

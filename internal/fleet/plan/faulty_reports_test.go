@@ -58,7 +58,7 @@ func TestUnorderedPartsDoNotFragmentAProofBeyondItsBound(t *testing.T) {
 func TestUnusableSlotsDoNotDelayTheExecutors(t *testing.T) {
 	t.Parallel()
 	for _, profile := range []cost.Profile{cost.Default, cost.Expensive} {
-		for slotCount := 2; slotCount <= 4; slotCount++ {
+		for slotCount := 1; slotCount <= 4; slotCount++ {
 			s := newSimulation(t, profile, slotCount)
 			s.FetchTime = time.Hour
 			s.StartKeylessWorker(1000).Holdings = fleet.Holdings{IsPartial: true, IsFetching: true}
@@ -190,4 +190,28 @@ func TestInventedResultsDisplaceNoResultOfAnExecutor(t *testing.T) {
 	s.waitForJobs(s.submitEpoch(1, 1, fleet.ClassOptional)...)
 	s.sendReport(w, invented)
 	s.requireDelay(0, s.submitEpoch(1, 1, fleet.ClassRequired)...)
+}
+
+// The executors prove the job alone, until a worker claims its next task or sends a part of it.
+func TestWorkerThatJoinsAProofLateDoesNotDelayItBeyondItsBound(t *testing.T) {
+	t.Parallel()
+	for _, profile := range []cost.Profile{cost.Default, cost.Expensive} {
+		for slotCount := 1; slotCount <= 3; slotCount++ {
+			for joinTime := 500 * ms; joinTime < proofCost; joinTime += 500 * ms {
+				s := newSimulation(t, profile, slotCount)
+				j := s.submitEpoch(1, 1, fleet.ClassRequired)[0]
+				s.AdvanceTo(joinTime)
+				w := s.AddKeylessWorker("a", "address")
+				wrap := fleet.Status{TaskID: newLeafResult(j.Job, 0, stepCount).TaskID}
+				wrap.Kind = fleet.KindWrap
+				for ; s.Now <= proofCost; s.AdvanceTo(s.Now + 100*ms) {
+					wrap.Job.InputsRoot[1]++
+					s.sendReport(w, fleet.Report{
+						SlotCount: 1, Tasks: []fleet.Status{wrap}, Results: []fleet.Result{newLeafResult(j.Job, 0, 1)},
+					})
+				}
+				require.Len(t, s.finishTimes, 1, "%s, %d slots, after %s", profile, slotCount, joinTime)
+			}
+		}
+	}
 }

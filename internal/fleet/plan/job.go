@@ -16,6 +16,8 @@ type Job struct {
 	fleet.Job
 	// Rank may be changed at any time.
 	Rank fleet.Rank
+	// LeadTime is for how long the job had led the queues of other planners when it arrived. It too may be changed.
+	LeadTime time.Duration
 	// Err, PostRoot and HasOwnWrap are valid once the job has finished. HasOwnWrap is false if its proof was retained.
 	Err        error
 	PostRoot   protocol.Hash
@@ -69,7 +71,11 @@ func (p *Planner) RemoveJob(j *Job) {
 
 // HandOverJob is RemoveJob for a job that another planner continues. Its running tasks are left to that one.
 func (p *Planner) HandOverJob(j *Job) {
-	for _, r := range j.proof.runs {
+	runs := j.proof.runs
+	if p.fallback.original == j {
+		runs = slices.Concat(runs, p.fallback.job.proof.runs)
+	}
+	for _, r := range runs {
 		r.isHandedOver = r.isHandedOver || r.Kind != fleet.KindConfirm
 	}
 	p.RemoveJob(j)

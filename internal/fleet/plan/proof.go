@@ -34,8 +34,9 @@ type proof struct {
 	results []fleet.Result
 	// isKnown means that the proof has had a job, or the result of an executor.
 	isKnown bool
-	// hasKeylessResult means that a keyless worker has had a say in how the segment is divided.
-	hasKeylessResult bool
+	// involvesKeyless means that a keyless worker has had a task or a part of the proof. excludesKeyless means that none
+	// has, and that none may.
+	involvesKeyless, excludesKeyless bool
 	// executedEnd is the block index that finished passes have reached.
 	executedEnd int
 	// overhead is the spent part of the budget. A fault resets it, so that the lost blocks can be split again.
@@ -63,6 +64,7 @@ func (p *Planner) releaseProof(f *proof) {
 		return
 	}
 	delete(p.proofs, f.key)
+	f.excludesKeyless = false
 	if len(f.results) == 0 && f.executedEnd == 0 {
 		return
 	}
@@ -87,7 +89,7 @@ func compareJobs(a, b *Job) int { return a.Rank.Compare(b.Rank) }
 // retainResult keeps a result for later jobs, unless it is a duplicate or exceeds a limit.
 func (p *Planner) retainResult(f *proof, w *Worker, result fleet.Result) {
 	if !w.IsExecutor() {
-		f.hasKeylessResult = true
+		f.involvesKeyless = true
 		if p.activeResultCount >= maxIdleResultCount || len(f.results) >= maxRetainedResults/2 {
 			return
 		}

@@ -22,6 +22,9 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 	}
 	f := p.acquireProof(result.Job, result.IsFallback)
 	defer p.releaseProof(f)
+	if f.excludesKeyless && !w.IsExecutor() {
+		return
+	}
 	f.changeTime, f.isKnown = p.now, f.isKnown || w.IsExecutor()
 	switch {
 	case result.Err != nil || result.Kind == fleet.KindConfirm:

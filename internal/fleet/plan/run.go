@@ -37,7 +37,7 @@ func (p *Planner) updateRun(w *Worker, status fleet.Status) (needsPlan bool) {
 	r := w.runsByID[status.TaskID]
 	if r == nil {
 		f := p.proofs[proofKey{status.Job.RemoveSeal(), status.IsFallback}]
-		if f != nil && len(f.runs) >= maxRunCount && !w.IsExecutor() {
+		if f != nil && (len(f.runs) >= maxRunCount || f.excludesKeyless) && !w.IsExecutor() {
 			return false
 		}
 		r, needsPlan = p.addRun(w, fleet.Status{TaskID: status.TaskID}), true
@@ -65,6 +65,7 @@ func (p *Planner) addRun(w *Worker, status fleet.Status) *run {
 		Status: status, worker: w, proof: p.acquireProof(status.Job, status.IsFallback), pace: newPace(w.speed),
 		steps: p.getSteps(status.Range), cost: p.getCost(status.TaskID), startTime: p.now, progressTime: p.now,
 	}
+	r.proof.involvesKeyless = r.proof.involvesKeyless || !w.IsExecutor()
 	w.runs = append(w.runs, r)
 	w.runsByID[r.TaskID] = r
 	r.proof.runs = append(r.proof.runs, r)
