@@ -1,13 +1,20 @@
 package executor
 
 import (
+	"context"
+	"log/slog"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/fleet"
+	"arbiter/internal/fleet/worker"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/tasklog"
+	"arbiter/protocol"
 )
 
 // claimWholeLeaf connects a worker that claims to prove segment 0 for another planner, and never finishes.
@@ -42,5 +49,94 @@ func TestWorkersThatChangeThePlannerDoNotDelayAJobBeyondItsBound(t *testing.T) {
 				require.LessOrEqual(t, s.waitForProof(s.executors[1].queue, next), proofTime, moveTime)
 			})
 		}
+	}
+}
+
+// countingLink counts a worker's reports to one planner.
+type countingLink struct {
+	*link
+	reportCount *atomic.Int32
+}
+
+func (l countingLink) Send(report fleet.Report) error {
+	l.reportCount.Add(1)
+	return l.link.Send(report)
+}
+
+// startWorker connects an honest worker without a key to all executors.
+func (s *simulation) startWorker(slotCount int) (records *tasklog.Log, reportCounts []atomic.Int32) {
+	records, reportCounts = tasklog.New(), make([]atomic.Int32, len(s.executors))
+	w := worker.New(worker.Options{
+		Genesis: &simulatedGenesis, System: new(sleepingSystem), SlotCount: slotCount, Records: records,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	context.AfterFunc(s.executors[len(s.executors)-1].ctx, w.Close)
+	for index, e := range s.executors {
+		l, err := e.addKeylessWorker(e.ctx, "honest", "address")
+		require.NoError(s.t, err)
+		go func() { _ = w.Serve(e.ctx, countingLink{l, &reportCounts[index]}, false) }()
+	}
+	synctest.Wait()
+	return records, reportCounts
+}
+
+// sendInventedResults reports passes of more proofs than a planner retains.
+func sendInventedResults(t *testing.T, l *link) {
+	var report fleet.Report
+	for index := range 3 * protocol.MaxSegmentCount {
+		id := getWholeLeaf(0)
+		id.Kind, id.Job.Beneficiary = fleet.KindExecute, protocol.Address{1, byte(index), byte(index >> 8)}
+		report.Results = append(report.Results, fleet.Result{TaskID: id})
+	}
+	require.NoError(t, l.Send(report))
+	time.Sleep(time.Second)
+}
+
+func TestDisplacedResultsAreRecalledFromTheirWorkers(t *testing.T) {
+	simulateExecutors(t, []int{1, 1}, func(s *simulation) {
+		s.startWorker(30)
+		s.waitForProof(s.queue, s.openCall(call{class: fleet.ClassBeforeSeal}, newSimulatedJob(0).RemoveSeal()))
+		time.Sleep(fleet.StandbyReportInterval)
+		s.kill()
+		s.simulatedExecutor = s.executors[1]
+		hostile, err := s.addKeylessWorker(s.ctx, "a", "address")
+		require.NoError(t, err)
+		sendInventedResults(t, hostile)
+		// An executor's slots report the results of guests like these.
+		sendInventedResults(t, s.connectAttacker(s.ctx))
+		s.start = time.Now()
+		require.Less(t, s.prove(ownCall, 0), fleet.ReportInterval)
+	})
+}
+
+func TestPlannerThatStandsByGetsFewReportsAndContinuesTheJobs(t *testing.T) {
+	for lossTime := 500 * time.Millisecond; lossTime < proofTime; lossTime += 1700 * time.Millisecond {
+		simulateExecutors(t, []int{1, 1}, func(s *simulation) {
+			const jobCount = 30
+			records, reportCounts := s.startWorker(jobCount)
+			for segment := range protocol.Uint64(jobCount) {
+				s.openCall(ownCall, newSimulatedJob(segment))
+			}
+			time.Sleep(lossTime)
+			require.LessOrEqual(t, reportCounts[1].Load(), 3+int32(lossTime/fleet.StandbyReportInterval))
+			s.kill()
+			s.simulatedExecutor = s.executors[1]
+			var calls []*call
+			s.update(func(now time.Time) {
+				for segment := range protocol.Uint64(jobCount) {
+					calls = append(calls, new(ownCall))
+					require.NoError(t, s.addCall(now, newSimulatedJob(segment), calls[segment]))
+				}
+			})
+			for _, c := range calls {
+				require.Less(t, s.waitForProof(s.queue, c), proofTime+3*time.Second, lossTime)
+			}
+			var total time.Duration
+			ended, _ := records.ListRecords(0)
+			for _, record := range ended {
+				total += record.EndedAt.Sub(record.StartedAt)
+			}
+			require.Less(t, total, jobCount*proofTime*11/10, lossTime)
+		})
 	}
 }

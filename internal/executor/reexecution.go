@@ -135,7 +135,9 @@ func (r *reexecution) computeTrace(
 	if err != nil {
 		return nil, err
 	}
-	r.executions.Add(job.RemoveSeal(), result)
+	if !assignment.IsBackground() { // A guest's jobs displace none of the deployment's.
+		r.executions.Add(job.RemoveSeal(), result)
+	}
 	return result.trace, nil
 }
 

@@ -197,3 +197,44 @@ func TestWorkerThatIgnoresOrdersIsDisconnected(t *testing.T) {
 		})
 	}
 }
+
+// The stolen planner fills every slot with required tasks, and cancels each task that it may.
+func TestStolenPlannerKeepsNoLocalSlotFromOptionalJobs(t *testing.T) {
+	simulateExecutors(t, []int{2, 2}, func(s *simulation) {
+		for _, e := range s.executors {
+			orders := make(chan fleet.Order, 8)
+			go func() { _ = e.worker.Serve(s.ctx, greedyPlanner{stolenPlanner{s.ctx, orders}, new(int)}, false) }()
+		}
+		time.Sleep(time.Second)
+		optional := call{class: fleet.ClassOptional}
+		require.Less(t, s.prove(optional, 0), 4*proofTime)
+		s.start = time.Now()
+		require.Less(t, s.prove(optional, 1), proofTime)
+	})
+}
+
+type greedyPlanner struct {
+	stolenPlanner
+	taskCount *int
+}
+
+func (p greedyPlanner) Send(report fleet.Report) error {
+	if len(p.orders) > 0 {
+		return nil
+	}
+	freeCount := report.SlotCount - len(report.Tasks)
+	for _, task := range report.Tasks {
+		if !task.IsOwn && task.IsCancellable {
+			p.orders <- fleet.Order{Cancel: &task.TaskID}
+			freeCount++
+		}
+	}
+	service.Sleep(p.ctx, 10*time.Millisecond)
+	for range freeCount {
+		*p.taskCount++
+		id := getWholeLeaf(*p.taskCount)
+		id.Job.Epoch = 9
+		p.orders <- fleet.Order{Start: &fleet.Task{TaskID: id}}
+	}
+	return nil
+}

@@ -1,10 +1,17 @@
 package fleet
 
-import "time"
+import (
+	"time"
+
+	"arbiter/protocol"
+)
 
 const (
-	// ReportInterval is the longest time between two reports of a worker to a planner that uses it.
-	ReportInterval = 200 * time.Millisecond
+	// ReportInterval is the longest time between two reports of an executor's worker. Other workers can be thousands, so
+	// that time is KeylessReportInterval for them, and StandbyReportInterval after a report with IsStandby.
+	ReportInterval        = 200 * time.Millisecond
+	KeylessReportInterval = 2 * ReportInterval
+	StandbyReportInterval = 10 * ReportInterval
 	// MaxSlotCount limits the slots of one worker.
 	MaxSlotCount = 1024
 	// MaxReportedResults keeps the reports of thousands of workers that reconnect at once within an executor's backlog.
@@ -19,7 +26,15 @@ type Order struct {
 	Cancel *TaskID
 	// Fetch asks for the data of a job's segment. It uses no slot.
 	Fetch *Job
+	// Recall asks for a report at once, with the retained results of these epochs.
+	Recall *EpochRange
 }
+
+// EpochRange is the epochs from First to Last, including both. The zero value has no job.
+type EpochRange struct{ First, Last protocol.Uint64 }
+
+// Contains reports whether the range has the epoch of a job.
+func (r EpochRange) Contains(job Job) bool { return r.First <= job.Epoch && job.Epoch <= r.Last }
 
 // Report is the complete state of a worker's slots, and the results since its previous report to the same planner.
 type Report struct {
@@ -30,6 +45,8 @@ type Report struct {
 	// Results has at most MaxReportedResults elements. The next report follows at once if more are waiting.
 	Results  []Result
 	Holdings Holdings
+	// IsStandby means that the worker reports few changes, until the planner's next order.
+	IsStandby bool
 }
 
 // Status describes a running task.

@@ -116,6 +116,10 @@ type Task struct {
 	Inputs []Part
 	// QueueTime is for how long the task could have run before it was ordered.
 	QueueTime time.Duration
+	// AwaitedEnd is the block index from which leaves wait for the progress of a pass.
+	AwaitedEnd int
+	// IsProtected lets no other planner cancel the task. It does not leave the process.
+	IsProtected bool
 }
 
 // Part is the proof of a range of blocks.

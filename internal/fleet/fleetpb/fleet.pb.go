@@ -270,6 +270,7 @@ type Task struct {
 	BeforeParentHash []byte  `protobuf:"bytes,4,opt,name=before_parent_hash,json=beforeParentHash,proto3" json:"before_parent_hash,omitempty"`
 	Inputs           []*Part `protobuf:"bytes,5,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	QueueTimeNs      int64   `protobuf:"varint,6,opt,name=queue_time_ns,json=queueTimeNs,proto3" json:"queue_time_ns,omitempty"`
+	AwaitedEnd       uint32  `protobuf:"varint,7,opt,name=awaited_end,json=awaitedEnd,proto3" json:"awaited_end,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -346,6 +347,13 @@ func (x *Task) GetQueueTimeNs() int64 {
 	return 0
 }
 
+func (x *Task) GetAwaitedEnd() uint32 {
+	if x != nil {
+		return x.AwaitedEnd
+	}
+	return 0
+}
+
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Content:
@@ -353,6 +361,7 @@ type Order struct {
 	//	*Order_Start
 	//	*Order_Cancel
 	//	*Order_Fetch
+	//	*Order_Recall
 	Content       isOrder_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -422,6 +431,15 @@ func (x *Order) GetFetch() *Job {
 	return nil
 }
 
+func (x *Order) GetRecall() *EpochRange {
+	if x != nil {
+		if x, ok := x.Content.(*Order_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
 type isOrder_Content interface {
 	isOrder_Content()
 }
@@ -438,11 +456,69 @@ type Order_Fetch struct {
 	Fetch *Job `protobuf:"bytes,3,opt,name=fetch,proto3,oneof"`
 }
 
+type Order_Recall struct {
+	Recall *EpochRange `protobuf:"bytes,4,opt,name=recall,proto3,oneof"`
+}
+
 func (*Order_Start) isOrder_Content() {}
 
 func (*Order_Cancel) isOrder_Content() {}
 
 func (*Order_Fetch) isOrder_Content() {}
+
+func (*Order_Recall) isOrder_Content() {}
+
+type EpochRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochRange) Reset() {
+	*x = EpochRange{}
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochRange) ProtoMessage() {}
+
+func (x *EpochRange) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
+func (*EpochRange) Descriptor() ([]byte, []int) {
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EpochRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *EpochRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
 
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -451,13 +527,14 @@ type Report struct {
 	Tasks         []*Status              `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Results       []*Result              `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
 	Holdings      *Holdings              `protobuf:"bytes,5,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	IsStandby     bool                   `protobuf:"varint,6,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +546,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +559,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetSlotCount() uint32 {
@@ -520,6 +597,13 @@ func (x *Report) GetHoldings() *Holdings {
 	return nil
 }
 
+func (x *Report) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
 type Holdings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsPartial     bool                   `protobuf:"varint,1,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
@@ -531,7 +615,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[6]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +627,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[6]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +640,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Holdings) GetIsPartial() bool {
@@ -591,7 +675,7 @@ type SegmentRange struct {
 
 func (x *SegmentRange) Reset() {
 	*x = SegmentRange{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +687,7 @@ func (x *SegmentRange) String() string {
 func (*SegmentRange) ProtoMessage() {}
 
 func (x *SegmentRange) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +700,7 @@ func (x *SegmentRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRange.ProtoReflect.Descriptor instead.
 func (*SegmentRange) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SegmentRange) GetEpoch() uint64 {
@@ -656,7 +740,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +752,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +765,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Status) GetId() *TaskID {
@@ -755,7 +839,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +851,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +864,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetId() *TaskID {
@@ -844,7 +928,7 @@ const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\rR\x03end\x12\x19\n" +
 	"\bpre_root\x18\x03 \x01(\fR\apreRoot\x12\x1b\n" +
 	"\tpost_root\x18\x04 \x01(\fR\bpostRoot\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xe9\x01\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\x8a\x02\n" +
 	"\x04Task\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.arbiter.fleet.v1.TaskIDR\x02id\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x1f\n" +
@@ -852,12 +936,19 @@ const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"beforeRoot\x12,\n" +
 	"\x12before_parent_hash\x18\x04 \x01(\fR\x10beforeParentHash\x12.\n" +
 	"\x06inputs\x18\x05 \x03(\v2\x16.arbiter.fleet.v1.PartR\x06inputs\x12\"\n" +
-	"\rqueue_time_ns\x18\x06 \x01(\x03R\vqueueTimeNs\"\xa5\x01\n" +
+	"\rqueue_time_ns\x18\x06 \x01(\x03R\vqueueTimeNs\x12\x1f\n" +
+	"\vawaited_end\x18\a \x01(\rR\n" +
+	"awaitedEnd\"\xdd\x01\n" +
 	"\x05Order\x12.\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.arbiter.fleet.v1.TaskH\x00R\x05start\x122\n" +
 	"\x06cancel\x18\x02 \x01(\v2\x18.arbiter.fleet.v1.TaskIDH\x00R\x06cancel\x12-\n" +
-	"\x05fetch\x18\x03 \x01(\v2\x15.arbiter.fleet.v1.JobH\x00R\x05fetchB\t\n" +
-	"\acontent\"\xe4\x01\n" +
+	"\x05fetch\x18\x03 \x01(\v2\x15.arbiter.fleet.v1.JobH\x00R\x05fetch\x126\n" +
+	"\x06recall\x18\x04 \x01(\v2\x1c.arbiter.fleet.v1.EpochRangeH\x00R\x06recallB\t\n" +
+	"\acontent\"6\n" +
+	"\n" +
+	"EpochRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x83\x02\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x01 \x01(\rR\tslotCount\x12\x1f\n" +
@@ -865,7 +956,9 @@ const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"orderCount\x12.\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x18.arbiter.fleet.v1.StatusR\x05tasks\x122\n" +
 	"\aresults\x18\x04 \x03(\v2\x18.arbiter.fleet.v1.ResultR\aresults\x126\n" +
-	"\bholdings\x18\x05 \x01(\v2\x1a.arbiter.fleet.v1.HoldingsR\bholdings\"\x82\x01\n" +
+	"\bholdings\x18\x05 \x01(\v2\x1a.arbiter.fleet.v1.HoldingsR\bholdings\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\x06 \x01(\bR\tisStandby\"\x82\x01\n" +
 	"\bHoldings\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x01 \x01(\bR\tisPartial\x126\n" +
@@ -907,18 +1000,19 @@ func file_fleet_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleet_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fleet_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fleet_fleetpb_fleet_proto_goTypes = []any{
 	(*Job)(nil),          // 0: arbiter.fleet.v1.Job
 	(*TaskID)(nil),       // 1: arbiter.fleet.v1.TaskID
 	(*Part)(nil),         // 2: arbiter.fleet.v1.Part
 	(*Task)(nil),         // 3: arbiter.fleet.v1.Task
 	(*Order)(nil),        // 4: arbiter.fleet.v1.Order
-	(*Report)(nil),       // 5: arbiter.fleet.v1.Report
-	(*Holdings)(nil),     // 6: arbiter.fleet.v1.Holdings
-	(*SegmentRange)(nil), // 7: arbiter.fleet.v1.SegmentRange
-	(*Status)(nil),       // 8: arbiter.fleet.v1.Status
-	(*Result)(nil),       // 9: arbiter.fleet.v1.Result
+	(*EpochRange)(nil),   // 5: arbiter.fleet.v1.EpochRange
+	(*Report)(nil),       // 6: arbiter.fleet.v1.Report
+	(*Holdings)(nil),     // 7: arbiter.fleet.v1.Holdings
+	(*SegmentRange)(nil), // 8: arbiter.fleet.v1.SegmentRange
+	(*Status)(nil),       // 9: arbiter.fleet.v1.Status
+	(*Result)(nil),       // 10: arbiter.fleet.v1.Result
 }
 var file_fleet_fleetpb_fleet_proto_depIdxs = []int32{
 	0,  // 0: arbiter.fleet.v1.TaskID.job:type_name -> arbiter.fleet.v1.Job
@@ -927,20 +1021,21 @@ var file_fleet_fleetpb_fleet_proto_depIdxs = []int32{
 	3,  // 3: arbiter.fleet.v1.Order.start:type_name -> arbiter.fleet.v1.Task
 	1,  // 4: arbiter.fleet.v1.Order.cancel:type_name -> arbiter.fleet.v1.TaskID
 	0,  // 5: arbiter.fleet.v1.Order.fetch:type_name -> arbiter.fleet.v1.Job
-	8,  // 6: arbiter.fleet.v1.Report.tasks:type_name -> arbiter.fleet.v1.Status
-	9,  // 7: arbiter.fleet.v1.Report.results:type_name -> arbiter.fleet.v1.Result
-	6,  // 8: arbiter.fleet.v1.Report.holdings:type_name -> arbiter.fleet.v1.Holdings
-	7,  // 9: arbiter.fleet.v1.Holdings.ranges:type_name -> arbiter.fleet.v1.SegmentRange
-	1,  // 10: arbiter.fleet.v1.Status.id:type_name -> arbiter.fleet.v1.TaskID
-	1,  // 11: arbiter.fleet.v1.Result.id:type_name -> arbiter.fleet.v1.TaskID
-	2,  // 12: arbiter.fleet.v1.Result.part:type_name -> arbiter.fleet.v1.Part
-	5,  // 13: arbiter.fleet.v1.Fleet.Work:input_type -> arbiter.fleet.v1.Report
-	4,  // 14: arbiter.fleet.v1.Fleet.Work:output_type -> arbiter.fleet.v1.Order
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 6: arbiter.fleet.v1.Order.recall:type_name -> arbiter.fleet.v1.EpochRange
+	9,  // 7: arbiter.fleet.v1.Report.tasks:type_name -> arbiter.fleet.v1.Status
+	10, // 8: arbiter.fleet.v1.Report.results:type_name -> arbiter.fleet.v1.Result
+	7,  // 9: arbiter.fleet.v1.Report.holdings:type_name -> arbiter.fleet.v1.Holdings
+	8,  // 10: arbiter.fleet.v1.Holdings.ranges:type_name -> arbiter.fleet.v1.SegmentRange
+	1,  // 11: arbiter.fleet.v1.Status.id:type_name -> arbiter.fleet.v1.TaskID
+	1,  // 12: arbiter.fleet.v1.Result.id:type_name -> arbiter.fleet.v1.TaskID
+	2,  // 13: arbiter.fleet.v1.Result.part:type_name -> arbiter.fleet.v1.Part
+	6,  // 14: arbiter.fleet.v1.Fleet.Work:input_type -> arbiter.fleet.v1.Report
+	4,  // 15: arbiter.fleet.v1.Fleet.Work:output_type -> arbiter.fleet.v1.Order
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fleet_fleetpb_fleet_proto_init() }
@@ -952,6 +1047,7 @@ func file_fleet_fleetpb_fleet_proto_init() {
 		(*Order_Start)(nil),
 		(*Order_Cancel)(nil),
 		(*Order_Fetch)(nil),
+		(*Order_Recall)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -959,7 +1055,7 @@ func file_fleet_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_fleetpb_fleet_proto_rawDesc), len(file_fleet_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

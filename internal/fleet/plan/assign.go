@@ -57,7 +57,7 @@ func (r *round) serveGroups(jobs []*Job, isClassWide bool) bool {
 	}
 	for rest := jobs; len(rest) > 0; {
 		group := getFirstGroup(rest)
-		if r.actions.IsIncomplete = len(r.actions.Orders) >= maxOrderCount; r.actions.IsIncomplete {
+		if r.actions.IsIncomplete = len(r.actions.Orders)-r.earlierOrderCount >= maxOrderCount; r.actions.IsIncomplete {
 			return false
 		}
 		if !r.hasSlotFor(group[0].Rank) {

@@ -43,5 +43,6 @@
 // does not contain.
 //
 // Whatever an executor or another planner does, a job relies on it only for the time after which an unsplit proof would
-// be overdue. So a stolen executor delays a job by at most twice that time.
+// be overdue. So a stolen executor delays a job by at most twice that time. Once other planners have kept the local
+// slots for that time, optional jobs take them back too.
 package plan

@@ -72,7 +72,7 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 		if clock.leadTime < p.getAllowance(group[0])*time.Duration(len(group)+clock.finishedCount) {
 			return
 		}
-		excludeKeylessWorkers(group)
+		p.excludeKeylessWorkers(group)
 		index := slices.IndexFunc(group, p.needsFallback)
 		if index < 0 {
 			return
@@ -86,13 +86,12 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 	p.chargeWaitTime(f.job, elapsedTime)
 }
 
-// excludeKeylessWorkers leaves to the executors each overdue proof that they have begun alone. A worker could otherwise
-// join it just before its end, when a second proof would be too late.
-func excludeKeylessWorkers(group []*Job) {
+// excludeKeylessWorkers leaves to the executors each overdue proof of which they alone have all leaves. A worker could
+// otherwise join it just before its end, when a second proof would be too late.
+func (p *Planner) excludeKeylessWorkers(group []*Job) {
 	for _, j := range group {
 		f := j.proof
-		hasBegun := len(j.parts) > 0 || slices.ContainsFunc(f.runs, func(r *run) bool { return r.Kind == fleet.KindLeaf })
-		f.excludesKeyless = f.excludesKeyless || (hasBegun && !f.involvesKeyless)
+		f.excludesKeyless = f.excludesKeyless || (!f.involvesKeyless && p.getUnassignedSteps(j) == 0)
 	}
 }
 

@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -214,4 +215,25 @@ func TestWorkerThatJoinsAProofLateDoesNotDelayItBeyondItsBound(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The workers claim to run a guest's downloads of the jobs' segments, which the planner cancels in every plan.
+func TestOrdersThatWorkersCauseDoNotEndEveryPlanEarly(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, cost.Default, 7, 7, 7)
+	s.PlanInterval = 100 * ms
+	w, jobs := s.AddKeylessWorker("a", "address"), s.submitEpoch(1, 3, fleet.ClassOptional)
+	for round := 1; s.Now < proofCost; round++ {
+		report := fleet.Report{SlotCount: 750, OrderCount: math.MaxUint64}
+		for index := range report.SlotCount {
+			id := newLeafResult(jobs[index%len(jobs)].Job, 0, 1).TaskID
+			id.Kind, id.Job.InputsRoot = fleet.KindConfirm, protocol.Hash{2, byte(index / len(jobs)), byte(round)}
+			guest := fleet.Rank{Class: fleet.ClassGuest}
+			report.Tasks = append(report.Tasks, fleet.Status{TaskID: id, Rank: guest, IsCancellable: true})
+		}
+		s.sendReport(w, report)
+		s.AdvanceTo(s.Now + 99*ms)
+		s.Now += ms
+	}
+	require.Len(t, s.finishTimes, len(jobs))
 }

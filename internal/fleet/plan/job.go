@@ -105,6 +105,9 @@ func (p *Planner) SetTrace(now time.Time, j *Job, trace fleet.Trace, isConfirmed
 func (*Planner) RequestExecution(j *Job) { j.isExecutionRequested = true }
 
 func (p *Planner) replaceTrace(j *Job, trace fleet.Trace) {
+	if len(j.trace) == 0 {
+		p.recall.requestResults(j)
+	}
 	j.trace = trace
 	j.proof.changeTime = p.now
 	partCount := len(j.parts)

@@ -87,7 +87,8 @@ func (r *round) hasExecuted(j *Job, blockIndex int, horizon time.Duration) bool 
 	}
 	blocks := fleet.Range{Start: j.proof.executedEnd, End: r.layout.GetBlockIndex(len(j.trace) - 1)}
 	if found := r.findSlot(request{job: j, kind: fleet.KindExecute, horizon: horizon}); found.worker != nil {
-		r.occupySlot(found, j, fleet.Task{TaskID: fleet.TaskID{Kind: fleet.KindExecute, Range: blocks}})
+		id := fleet.TaskID{Kind: fleet.KindExecute, Range: blocks}
+		r.occupySlot(found, j, fleet.Task{TaskID: id, AwaitedEnd: blockIndex})
 	}
 	return false
 }

@@ -33,8 +33,10 @@ type Planner struct {
 	dataWait     time.Duration
 	dataWaitTime time.Time
 	// lossCount counts the leaves that have vanished with their keyless workers, and decays over lossWindow.
-	lossCount float64
-	fallback  fallback
+	lossCount  float64
+	fallback   fallback
+	recall     recall
+	contention contention
 	// jobs holds the unfinished jobs by rank after each Plan. Until the next one, it also holds those that are removed.
 	jobs []*Job
 	// proofs holds those with a job or a running task, and activeResultCount counts their results.
@@ -102,6 +104,8 @@ func (p *Planner) Plan(now time.Time) Actions {
 	if !slices.IsSortedFunc(p.jobs, compareJobs) {
 		slices.SortStableFunc(p.jobs, compareJobs)
 	}
+	p.orderRecalls()
+	p.reviewContention(elapsedTime)
 	p.reviewFallback(elapsedTime)
 	p.reviewRuns()
 	if len(p.jobs) > 0 && p.assignSlots().shortenTail() {

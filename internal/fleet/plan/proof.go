@@ -70,9 +70,9 @@ func (p *Planner) releaseProof(f *proof) {
 	}
 	p.activeResultCount -= len(f.results)
 	if f.isKnown {
-		p.idleProofs.addProof(f)
+		p.idleProofs.addProof(f, p.recall.recordDrop)
 	} else {
-		p.unknownProofs.addProof(f)
+		p.unknownProofs.addProof(f, p.recall.recordDrop)
 	}
 }
 
@@ -91,6 +91,7 @@ func (p *Planner) retainResult(f *proof, w *Worker, result fleet.Result) {
 	if !w.IsExecutor() {
 		f.involvesKeyless = true
 		if p.activeResultCount >= maxIdleResultCount || len(f.results) >= maxRetainedResults/2 {
+			p.recall.recordDrop(f)
 			return
 		}
 	}
@@ -98,7 +99,9 @@ func (p *Planner) retainResult(f *proof, w *Worker, result fleet.Result) {
 		return other.Kind == result.Kind && other.Range == result.Range &&
 			other.Part.PreRoot == result.Part.PreRoot && other.Part.PostRoot == result.Part.PostRoot
 	}
-	if len(f.results) < maxRetainedResults && !slices.ContainsFunc(f.results, isEqual) {
+	if len(f.results) >= maxRetainedResults {
+		p.recall.recordDrop(f)
+	} else if !slices.ContainsFunc(f.results, isEqual) {
 		f.results = append(f.results, result)
 		p.activeResultCount++
 	}

@@ -24,11 +24,13 @@ func newProofCache() proofCache {
 	return proofCache{BasicLRU: lru.NewBasicLRU[proofKey, *proof](retainedProofCount)}
 }
 
-func (c *proofCache) addProof(f *proof) {
+// addProof calls onDrop for each proof that it displaces.
+func (c *proofCache) addProof(f *proof, onDrop func(*proof)) {
 	c.resultCount += len(f.results)
 	for c.Len() == retainedProofCount || c.resultCount > maxIdleResultCount {
 		_, oldest, _ := c.RemoveOldest()
 		c.resultCount -= len(oldest.results)
+		onDrop(oldest)
 	}
 	c.Add(f.key, f)
 }

@@ -87,6 +87,8 @@ func (p *Planner) endRun(r *run) {
 				j.addWaitTime(r.worker, p.getMaxWaitTime()/maxLossCount+1)
 			}
 		}
+	} else if r.IsOwn && !r.hasResult && r.Rank.Class != fleet.ClassGuest {
+		p.addContention(p.now.Sub(r.startTime)) // Another planner has cancelled it, or has taken its slot first.
 	}
 	p.removeRun(r)
 }

@@ -84,6 +84,7 @@ func (p *Planner) removeRun(r *run) {
 func (p *Planner) startRun(w *Worker, j *Job, task fleet.Task) {
 	task.Job, task.IsFallback = j.Job, j.proof.key.isFallback
 	task.Rank, task.QueueTime = j.Rank, p.now.Sub(j.proof.changeTime)
+	task.IsProtected = w == p.local && p.reclaimsSlots(j)
 	// A worker ignores the order while it runs the same task, whose result then serves as well.
 	if held := w.runsByID[task.TaskID]; held != nil && held.IsCancellable {
 		p.cancelRun(held)

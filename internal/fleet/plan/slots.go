@@ -18,6 +18,8 @@ const (
 // round is one pass over the queue.
 type round struct {
 	*Planner
+	// earlierOrderCount is the number of orders before the round. Workers can cause any number of those.
+	earlierOrderCount int
 	// free holds the healthy workers that had a free slot when the round began. freeCount follows their slots.
 	free                 []*Worker
 	freeCount, slotCount int
@@ -43,7 +45,7 @@ type slot struct {
 }
 
 func (p *Planner) newRound() *round {
-	r := &round{Planner: p}
+	r := &round{Planner: p, earlierOrderCount: len(p.actions.Orders)}
 	for _, w := range p.workers {
 		for _, running := range w.runs {
 			if running.IsCancellable && running.getRank().CompareGroups(r.lastRank) > 0 {
@@ -129,7 +131,9 @@ func (r *round) occupySlot(found slot, j *Job, task fleet.Task) {
 	w := found.worker
 	freeCount := w.countFreeSlots()
 	if found.victim != nil {
-		found.victim.proof.overhead += r.getSpentTime(found.victim)
+		if !j.proof.key.isFallback { // That loss is a fault, so its blocks can be split again.
+			found.victim.proof.overhead += r.getSpentTime(found.victim)
+		}
 		r.cancelRun(found.victim)
 	}
 	r.startRun(w, j, task)
@@ -228,7 +232,7 @@ func (r *round) findVictim(task request) *run {
 			}
 		}
 	}
-	if hasNoSlot && j.Rank.Class == fleet.ClassRequired {
+	if (hasNoSlot && j.Rank.Class == fleet.ClassRequired) || r.reclaimsSlots(j) {
 		return r.findForeignVictim(task)
 	}
 	return nil
@@ -239,8 +243,7 @@ func (r *round) findVictim(task request) *run {
 func (r *round) findForeignVictim(task request) *run {
 	if r.canServe(r.local, task) && r.hasData(r.local, task) {
 		for _, victim := range r.local.runs {
-			if !victim.IsOwn &&
-				!slices.ContainsFunc(victim.proof.jobs, func(other *Job) bool { return r.isActive(other, victim) }) {
+			if r.isForeign(victim) {
 				return victim
 			}
 		}

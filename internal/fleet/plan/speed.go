@@ -120,7 +120,7 @@ func (*Planner) markLate(r *run) {
 }
 
 func (p *Planner) markStalledRun(r *run) {
-	if r.Kind == fleet.KindConfirm || r.isLate {
+	if r.Kind == fleet.KindConfirm || r.isLate || (r.worker.isStandby && !r.worker.isSilent(p.now)) {
 		return
 	}
 	if p.isLate(r) {

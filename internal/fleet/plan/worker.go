@@ -29,6 +29,8 @@ type Worker struct {
 
 	reportTime              time.Time
 	reportCount, orderCount uint64
+	// isStandby is that of the last report. isOutdated is set from the end of a busy worker's standby until its answer.
+	isStandby, isOutdated bool
 	// cancelNumbers maps a cancelled task to the number of that order, until a report reflects it.
 	cancelNumbers  map[fleet.TaskID]uint64
 	penalty        time.Duration
@@ -97,7 +99,13 @@ func (w *Worker) countUsableSlots() int {
 	return max(0, count)
 }
 
-func (w *Worker) isSilent(now time.Time) bool { return now.Sub(w.reportTime) >= stallTimeout }
+func (w *Worker) isSilent(now time.Time) bool {
+	timeout := stallTimeout
+	if w.isStandby {
+		timeout += fleet.StandbyReportInterval
+	}
+	return now.Sub(w.reportTime) >= timeout
+}
 
 func (w *Worker) isLiar(now time.Time) bool {
 	return w.penalty == maxPenalty && now.Before(w.penaltyEndTime)
@@ -111,7 +119,7 @@ func (w *Worker) penalize(now time.Time, minimum time.Duration) {
 }
 
 func (p *Planner) isHealthy(w *Worker) bool {
-	return !w.isSilent(p.now) && !p.now.Before(w.penaltyEndTime)
+	return !w.isSilent(p.now) && !w.isOutdated && !p.now.Before(w.penaltyEndTime)
 }
 
 // ObserveReport replaces the view of a worker. It returns false if the next regular call of Plan is early enough.
@@ -119,6 +127,8 @@ func (p *Planner) ObserveReport(now time.Time, w *Worker, report fleet.Report) (
 	p.advanceClock(now)
 	needsPlan = w.isSilent(now) || w.slotCount != report.SlotCount || len(report.Results) > 0 ||
 		w.holdings.IsPartial != report.Holdings.IsPartial || !slices.Equal(w.holdings.Ranges, report.Holdings.Ranges)
+	needsPlan = needsPlan || w.isOutdated || report.IsStandby
+	w.isStandby, w.isOutdated = report.IsStandby && report.OrderCount == w.orderCount, false
 	p.setSlotCount(w, report.SlotCount)
 	w.holdings, w.reportTime = report.Holdings, now
 	w.reportCount++

@@ -125,8 +125,15 @@ func DecodeOrder(genesis *protocol.Genesis, message *fleetpb.Order) (fleet.Order
 		order := fleet.Order{Fetch: new(d.decodeJob(fetch))}
 		return order, d.err
 	}
+	if recall := message.GetRecall(); recall != nil {
+		epochs := fleet.EpochRange{First: protocol.Uint64(recall.GetFirst()), Last: protocol.Uint64(recall.GetLast())}
+		return fleet.Order{Recall: &epochs}, nil
+	}
 	start := message.GetStart()
-	task := &fleet.Task{TaskID: d.decodeID(start.GetId()), QueueTime: decodeDuration(start.GetQueueTimeNs())}
+	task := &fleet.Task{
+		TaskID: d.decodeID(start.GetId()), QueueTime: decodeDuration(start.GetQueueTimeNs()),
+		AwaitedEnd: int(start.GetAwaitedEnd()),
+	}
 	task.Rank = d.decodeRank(task.TaskID, start.GetClass())
 	d.copyField("before_root", task.Before.Root[:], start.GetBeforeRoot())
 	d.copyField("before_parent_hash", task.Before.ParentHash[:], start.GetBeforeParentHash())
@@ -166,7 +173,9 @@ func (d *decoder) decodeHoldings(message *fleetpb.Holdings) fleet.Holdings {
 // DecodeReport returns a report whose tasks are distinct and fit its slots, and whose parts span their tasks' blocks.
 func DecodeReport(genesis *protocol.Genesis, message *fleetpb.Report) (fleet.Report, error) {
 	d := decoder{genesis: genesis}
-	report := fleet.Report{SlotCount: int(message.GetSlotCount()), OrderCount: message.GetOrderCount()}
+	report := fleet.Report{
+		SlotCount: int(message.GetSlotCount()), OrderCount: message.GetOrderCount(), IsStandby: message.GetIsStandby(),
+	}
 	d.require(report.SlotCount <= MaxSlotCount && len(message.GetTasks()) <= report.SlotCount,
 		"the report has %d tasks in %d slots, limit %d", len(message.GetTasks()), report.SlotCount, MaxSlotCount)
 	d.require(len(message.GetResults()) <= fleet.MaxReportedResults,

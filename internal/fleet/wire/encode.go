@@ -40,10 +40,15 @@ func EncodeOrder(order fleet.Order) *fleetpb.Order {
 	if order.Fetch != nil {
 		return &fleetpb.Order{Content: &fleetpb.Order_Fetch{Fetch: EncodeJob(*order.Fetch)}}
 	}
+	if epochs := order.Recall; epochs != nil {
+		recall := &fleetpb.EpochRange{First: uint64(epochs.First), Last: uint64(epochs.Last)}
+		return &fleetpb.Order{Content: &fleetpb.Order_Recall{Recall: recall}}
+	}
 	task := order.Start
 	message := &fleetpb.Task{
 		Id: encodeID(task.TaskID), Class: uint32(task.Rank.Class), QueueTimeNs: int64(task.QueueTime),
 		BeforeRoot: task.Before.Root[:], BeforeParentHash: task.Before.ParentHash[:],
+		AwaitedEnd: uint32(task.AwaitedEnd),
 	}
 	for _, part := range task.Inputs {
 		message.Inputs = append(message.Inputs, encodePart(part))
@@ -55,6 +60,7 @@ func EncodeOrder(order fleet.Order) *fleetpb.Order {
 func EncodeReport(report fleet.Report) *fleetpb.Report {
 	message := &fleetpb.Report{
 		SlotCount: uint32(report.SlotCount), OrderCount: report.OrderCount, Holdings: encodeHoldings(report.Holdings),
+		IsStandby: report.IsStandby,
 	}
 	for _, task := range report.Tasks {
 		message.Tasks = append(message.Tasks, &fleetpb.Status{

@@ -23,12 +23,12 @@ var (
 	joinID = fleet.TaskID{Job: job, Kind: fleet.KindJoin, Range: fleet.Range{Start: 2, End: 9}}
 	rank   = fleet.Rank{Class: fleet.ClassOptional, Epoch: 3}
 	join   = fleet.Order{Start: &fleet.Task{
-		TaskID: joinID, Rank: rank, QueueTime: time.Second,
+		TaskID: joinID, Rank: rank, QueueTime: time.Second, AwaitedEnd: 4,
 		Before: fleet.Boundary{Root: protocol.Hash{4}, ParentHash: protocol.Hash{5}},
 		Inputs: []fleet.Part{newPart(2, 5), newPart(5, 9)},
 	}}
 	report = fleet.Report{
-		SlotCount: 2, OrderCount: 7,
+		SlotCount: 2, OrderCount: 7, IsStandby: true,
 		Tasks: []fleet.Status{{
 			TaskID: joinID, Rank: rank, IsOwn: true, IsCancellable: true,
 			Progress: fleet.Progress{Work: 1, CPUTime: time.Second, ExecutedEnd: 3},
@@ -48,7 +48,9 @@ func newPart(start, end byte) fleet.Part {
 }
 
 func TestMessagesSurviveTheirEncoding(t *testing.T) {
-	for _, order := range []fleet.Order{join, {Cancel: &joinID}} {
+	for _, order := range []fleet.Order{
+		join, {Cancel: &joinID}, {Recall: &fleet.EpochRange{First: 1, Last: 2}}, {Recall: new(fleet.EpochRange)},
+	} {
 		decoded, err := DecodeOrder(genesis, EncodeOrder(order))
 		require.NoError(t, err)
 		require.Equal(t, order, decoded)

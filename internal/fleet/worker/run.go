@@ -36,7 +36,8 @@ type run struct {
 
 // canBeCancelledBy keeps a stolen executor from cancelling the proofs that an epoch needs. It requires the mutex.
 func (r *run) canBeCancelledBy(s *session) bool {
-	return s == r.owner || s.isLocal || r.owner.isClosed || r.task.Rank.Class != fleet.ClassRequired
+	isProtected := r.task.IsProtected || r.task.Rank.Class == fleet.ClassRequired
+	return s == r.owner || s.isLocal || r.owner.isClosed || !isProtected
 }
 
 func (r *run) getProgress() fleet.Progress {
@@ -71,7 +72,8 @@ func (r *run) ReportExecution(end int) {
 		return
 	}
 	r.progress.ExecutedEnd = end
-	if now := time.Now().UnixNano(); now-r.owner.progressTime.Load() >= int64(progressInterval) {
+	now := time.Now().UnixNano()
+	if end >= r.task.AwaitedEnd && now-r.owner.progressTime.Load() >= int64(progressInterval) {
 		r.owner.progressTime.Store(now)
 		r.owner.notify()
 	}

@@ -24,6 +24,8 @@ type session struct {
 	isClosed   bool
 	orderCount uint64
 	orderTime  time.Time
+	// hasReportedTask means that the last report had a task.
+	hasReportedTask bool
 	// progressTime is when the progress of a pass last caused a report, in Unix nanoseconds.
 	progressTime atomic.Int64
 	// results are those that no report has carried yet.
@@ -35,6 +37,12 @@ func (s *session) notify() {
 	case s.changed <- struct{}{}:
 	default:
 	}
+}
+
+// addResult keeps a result for the next report. A planner that reads nothing loses the oldest, which costs only their
+// time.
+func (s *session) addResult(result fleet.Result) {
+	s.results = append(s.results[max(0, len(s.results)+1-retainedResultCount):], result)
 }
 
 // Serve follows a planner's orders until ctx ends or the link fails. The planner's tasks outlast the link, because
@@ -57,12 +65,13 @@ func (w *Worker) Serve(ctx context.Context, link Link, isLocal bool) error {
 		cancel(err)
 	}()
 	for ctx.Err() == nil {
-		if err := link.Send(w.takeReport(s)); err != nil {
+		report := w.takeReport(s)
+		if err := link.Send(report); err != nil {
 			return err
 		}
 		select {
 		case <-s.changed:
-		case <-time.After(w.getReportDelay(s)):
+		case <-time.After(w.getReportDelay(report.IsStandby)):
 		case <-ctx.Done():
 		}
 	}
@@ -70,21 +79,27 @@ func (w *Worker) Serve(ctx context.Context, link Link, isLocal bool) error {
 }
 
 // getReportDelay makes the regular reports to all planners coincide, so that an idle process wakes once for them.
-func (w *Worker) getReportDelay(s *session) time.Duration {
+func (w *Worker) getReportDelay(wasStandby bool) time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	interval := fleet.ReportInterval
-	if w.isStandby(s) {
-		interval *= 2
+	if wasStandby {
+		interval = fleet.StandbyReportInterval
+	} else if !w.isInExecutor() {
+		interval = fleet.KeylessReportInterval
 	}
 	return interval - time.Since(w.startTime)%interval
 }
 
-// isStandby reports whether a planner gets only regular reports, at half the rate. Workers outside an executor can be
-// thousands, and most of their planners only stand by. It requires the mutex.
+// isStandby reports whether a planner gets only rare reports. Workers outside an executor can be thousands, and most of
+// their planners only stand by. It requires the mutex.
 func (w *Worker) isStandby(s *session) bool {
-	return time.Since(s.orderTime) >= standbyTimeout &&
-		!slices.ContainsFunc(w.sessions, func(other *session) bool { return other.isLocal })
+	return time.Since(s.orderTime) >= standbyTimeout && !w.isInExecutor()
+}
+
+// isInExecutor requires the mutex.
+func (w *Worker) isInExecutor() bool {
+	return slices.ContainsFunc(w.sessions, func(s *session) bool { return s.isLocal })
 }
 
 func (w *Worker) closeSession(s *session) {
@@ -102,7 +117,8 @@ func (w *Worker) takeReport(s *session) fleet.Report {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	report.OrderCount = s.orderCount
+	report.OrderCount, report.IsStandby = s.orderCount, w.isStandby(s)
+	s.hasReportedTask = len(w.runs) > 0
 	count := min(len(s.results), fleet.MaxReportedResults)
 	report.Results, s.results = s.results[:count:count], s.results[count:]
 	if len(s.results) > 0 {

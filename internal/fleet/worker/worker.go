@@ -20,6 +20,9 @@ const (
 	retainedResultCount = 1 << 14
 	// standbyTimeout is the time after its last order until which a planner counts as active.
 	standbyTimeout = time.Minute
+	// Regular reports leave at multiples of reportAlignment on the wall clock, so that a planner wakes once for an eighth
+	// of its workers. A longer one would fill its link's queue.
+	reportAlignment = 50 * time.Millisecond
 )
 
 // Options configures a Worker.
@@ -49,14 +52,16 @@ type Worker struct {
 	isClosed bool
 	runs     []*run
 	sessions []*session
-	// retained holds the latest successful results, apart from confirmations.
+	// retained holds the latest successful results, apart from confirmations and those of guests.
 	retained []fleet.Result
 }
 
 // New returns a worker without a planner.
 func New(options Options) *Worker {
+	now := time.Now()
 	return &Worker{
-		options: options, startTime: time.Now(), backgroundThreads: semaphore.NewWeighted(int64(options.SlotCount)),
+		options: options, startTime: now.Add(-time.Duration(now.UnixNano()) % reportAlignment),
+		backgroundThreads: semaphore.NewWeighted(int64(options.SlotCount)),
 		foregroundThreads: semaphore.NewWeighted(2 * int64(options.SlotCount)),
 	}
 }
@@ -89,6 +94,15 @@ func (w *Worker) applyOrder(s *session, order fleet.Order) {
 	s.orderCount++
 	s.orderTime = time.Now()
 	if order.Fetch != nil {
+		return
+	}
+	if order.Recall != nil {
+		for _, result := range w.retained {
+			if order.Recall.Contains(result.Job) {
+				s.addResult(result)
+			}
+		}
+		s.notify()
 		return
 	}
 	w.notifySessions(s)
@@ -136,23 +150,23 @@ func (w *Worker) finishRun(r *run, result fleet.Result) {
 	}
 	w.removeRun(r)
 	isShared := result.Err == nil && result.Kind != fleet.KindConfirm
-	if isShared {
+	if isShared && r.task.Rank.Class != fleet.ClassGuest {
 		w.retained = append(w.retained[max(0, len(w.retained)+1-retainedResultCount):], result)
 	}
 	for _, s := range w.sessions {
 		if result.IsOwn = s == r.owner; isShared || result.IsOwn {
-			// A planner that reads nothing loses the oldest results, which costs only their time.
-			s.results = append(s.results[max(0, len(s.results)+1-retainedResultCount):], result)
+			s.addResult(result)
 		}
 	}
 	r.owner.notify()
 	w.notifySessions(r.owner)
 }
 
-// notifySessions reports a change at once, except to the planner that has caused it.
+// notifySessions reports a change at once, except to the planner that has caused it. One that stands by learns only
+// that the worker is no longer idle.
 func (w *Worker) notifySessions(cause *session) {
 	for _, s := range w.sessions {
-		if s != cause && !w.isStandby(s) {
+		if s != cause && (!w.isStandby(s) || !s.hasReportedTask) {
 			s.notify()
 		}
 	}

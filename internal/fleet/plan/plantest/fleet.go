@@ -121,7 +121,9 @@ func (f *Fleet) AdvanceTo(endTime time.Duration) {
 		}
 		actions := f.Plan(f.getTime())
 		for _, order := range actions.Orders {
-			f.applyOrder(f.workersByID[order.Worker], order.Order)
+			if w := f.workersByID[order.Worker]; w != nil { // A test itself reports for the others.
+				f.applyOrder(w, order.Order)
+			}
 		}
 		f.wakeTime = f.Now + fleet.ReportInterval
 		for _, w := range f.Workers {

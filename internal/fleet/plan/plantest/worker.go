@@ -67,6 +67,7 @@ func (f *Fleet) applyOrder(w *Worker, order fleet.Order) {
 	w.orderCount++
 	w.wakeTime = f.Now
 	switch {
+	case order.Recall != nil:
 	case order.Fetch != nil:
 		f.FetchCount++
 		w.fetchedJob, w.fetchEndTime, w.Holdings.IsFetching = *order.Fetch, f.Now+f.FetchTime, true
