@@ -14,6 +14,7 @@ import (
 	"arbiter/internal/fleet/worker"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/tasklog"
+	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
 
@@ -139,4 +140,24 @@ func TestPlannerThatStandsByGetsFewReportsAndContinuesTheJobs(t *testing.T) {
 			require.Less(t, total, jobCount*proofTime*11/10, lossTime)
 		})
 	}
+}
+
+func TestReportsOfExecutorsWaitForOnlyOneBatchOfTheWorkers(t *testing.T) {
+	q := newQueue(simulatedLayout, simulatedModel, new(simulatedNodes), rolluptest.NewRuntime())
+	busy := fleet.Report{SlotCount: fleet.MaxSlotCount}
+	for variant := range busy.SlotCount {
+		id := getWholeLeaf(0)
+		id.Job.Epoch += protocol.Uint64(variant)
+		busy.Tasks = append(busy.Tasks, fleet.Status{TaskID: id})
+	}
+	for range 16 {
+		l, err := q.addKeylessWorker(t.Context(), "a", "address")
+		require.NoError(t, err)
+		require.NoError(t, l.Send(busy))
+	}
+	peer, err := q.addWorker(t.Context(), "peer")
+	require.NoError(t, err)
+	require.NoError(t, peer.Send(fleet.Report{SlotCount: 1}))
+	q.observeReports(nil)
+	require.Equal(t, maxBatchSize+1, q.countSlots())
 }

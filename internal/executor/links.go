@@ -23,6 +23,8 @@ const (
 	// These limit the workers without a key, which share one certificate.
 	maxWorkerCount     = 4096
 	maxWorkerSlotCount = 32 << 10
+	// maxBatchSize is the number of their reports, tasks and results after which a due plan comes first.
+	maxBatchSize = 4096
 )
 
 var (
@@ -81,8 +83,12 @@ func (l *link) sendOrder(order fleet.Order) {
 func (l *link) Send(report fleet.Report) error {
 	isFirst, resultCount, err := l.mergeReport(report)
 	if isFirst {
+		reporters := l.queue.keylessReporters
+		if l.worker.IsExecutor() {
+			reporters = l.queue.executorReporters
+		}
 		select {
-		case l.queue.reporters <- l:
+		case reporters <- l:
 		case <-l.closed:
 			return errLinkClosed
 		}
@@ -115,18 +121,25 @@ func (l *link) mergeReport(report fleet.Report) (isFirst bool, resultCount int, 
 	return isFirst, len(report.Results), nil
 }
 
-// observeReports passes the report of first, and those of the links that are waiting behind it, to the planner.
+// observeReports passes the report of first, unless that is nil, a batch of the keyless workers' and all of the
+// executors' to the planner. So the workers cannot delay the next task of an executor by more than one batch.
 func (q *queue) observeReports(first *link) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.observeReport(first)
-	for range len(q.reporters) {
-		q.observeReport(<-q.reporters)
+	size := 0
+	if first != nil {
+		size = q.observeReport(first)
+	}
+	for size < maxBatchSize && len(q.keylessReporters) > 0 {
+		size += q.observeReport(<-q.keylessReporters)
+	}
+	for range len(q.executorReporters) {
+		q.observeReport(<-q.executorReporters)
 	}
 }
 
-// observeReport requires the mutex.
-func (q *queue) observeReport(l *link) {
+// observeReport returns what the report counts toward maxBatchSize. It requires the mutex.
+func (q *queue) observeReport(l *link) (size int) {
 	l.mutex.Lock()
 	report := l.report
 	isFull := report != nil && q.planner.CountKeylessSlots(l.worker, report.SlotCount) > maxWorkerSlotCount
@@ -136,11 +149,12 @@ func (q *queue) observeReport(l *link) {
 	l.mutex.Unlock()
 	signalChange(l.hasRead)
 	if report == nil || isFull || q.links[l.worker] != l {
-		return
+		return 1
 	}
 	if q.planner.ObserveReport(time.Now(), l.worker, *report) || l.worker == q.planner.GetLocalWorker() {
 		q.requestPlan()
 	}
+	return 1 + len(report.Tasks) + len(report.Results)
 }
 
 // Receive implements worker.Link.

@@ -20,13 +20,13 @@ func TestBusyPlannerReadsOnlyTheLatestReportButEveryResult(t *testing.T) {
 			results := []fleet.Result{{TaskID: getWholeLeaf(index)}}
 			require.NoError(t, l.Send(fleet.Report{SlotCount: index + 1, Results: results}))
 		}
-		require.Len(t, q.reporters, 1)
+		require.Len(t, q.keylessReporters, 1)
 		require.Len(t, l.report.Results, reportCount)
-		q.observeReports(<-q.reporters)
+		q.observeReports(<-q.keylessReporters)
 		require.Equal(t, reportCount, q.countSlots())
 
 		require.NoError(t, l.Send(fleet.Report{SlotCount: maxWorkerSlotCount + 1}))
-		q.observeReports(<-q.reporters)
+		q.observeReports(<-q.keylessReporters)
 		require.ErrorIs(t, l.Send(fleet.Report{SlotCount: 1}), errFleetFull)
 		require.Equal(t, reportCount, q.countSlots())
 	})

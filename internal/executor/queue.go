@@ -29,9 +29,9 @@ type queue struct {
 	changed    chan struct{}
 	guestReads *semaphore.Weighted
 	reads      readQueue
-	// reporters holds each link that has a pending report. Only run takes the mutex for them: a thousand goroutines
+	// These hold each link that has a pending report. Only run takes the mutex for them: a thousand goroutines
 	// that waited for it would pass it on one by one, which takes seconds on a busy machine.
-	reporters chan *link
+	executorReporters, keylessReporters chan *link
 
 	// mutex guards the following fields, and the entries.
 	mutex   sync.Mutex
@@ -53,8 +53,8 @@ func newQueue(layout fleet.Layout, model cost.Model, traces traceSource, runtime
 	q := &queue{
 		layout: layout, traces: traces, logger: runtime.Logger, changed: make(chan struct{}, 1),
 		planner: plan.New(layout, model), links: map[*plan.Worker]*link{},
-		reporters: make(chan *link, maxWorkerCount),
-		entries:   map[entryKey]*entry{}, entriesByJob: map[*plan.Job]*entry{},
+		executorReporters: make(chan *link, maxWorkerCount), keylessReporters: make(chan *link, maxWorkerCount),
+		entries: map[entryKey]*entry{}, entriesByJob: map[*plan.Job]*entry{},
 		guestCalls: map[protocol.Address][]*call{}, guestReads: semaphore.NewWeighted(maxGuestReadCount),
 		jobCount: promauto.With(runtime.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "arbiter_executor_jobs_total", Help: "Ended jobs, by gRPC status code."},
@@ -81,16 +81,12 @@ func (q *queue) requestPlan() { signalChange(q.changed) }
 // takes milliseconds in a large fleet, and the pause after it lets many inputs share the next one.
 func (q *queue) run(ctx context.Context) {
 	for {
+		var first *link
 		select {
-		case first := <-q.reporters:
-			q.observeReports(first)
+		case first = <-q.executorReporters:
+		case first = <-q.keylessReporters:
 		case <-q.changed:
-			startTime := time.Now()
-			if len(q.reporters) > 0 {
-				q.observeReports(<-q.reporters)
-			}
-			q.performActions()
-			time.Sleep(min(2*time.Since(startTime), fleet.ReportInterval))
+			q.requestPlan()
 		case <-ctx.Done():
 			q.update(func(time.Time) {
 				for _, e := range q.entries {
@@ -99,7 +95,23 @@ func (q *queue) run(ctx context.Context) {
 			})
 			return
 		}
+		q.observeReports(first)
+		select {
+		case <-q.changed:
+			startTime := time.Now()
+			q.performActions()
+			q.observeReportsUntil(ctx, time.Now().Add(min(2*time.Since(startTime), fleet.ReportInterval)))
+		default:
+		}
 	}
+}
+
+// observeReportsUntil is the pause after a plan. It first reads the reports that the last batch has left.
+func (q *queue) observeReportsUntil(ctx context.Context, endTime time.Time) {
+	for len(q.keylessReporters) > 0 && time.Now().Before(endTime) {
+		q.observeReports(nil)
+	}
+	service.Sleep(ctx, time.Until(endTime))
 }
 
 func (q *queue) performActions() {

@@ -112,6 +112,7 @@ func yieldsToFallback(r *run) bool {
 func (p *Planner) endFallback() {
 	if f := &p.fallback; f.job != nil {
 		p.detachJob(f.job)
+		f.original.work += f.job.work
 		f.job, f.original = nil, nil
 	}
 }

@@ -237,3 +237,18 @@ func TestOrdersThatWorkersCauseDoNotEndEveryPlanEarly(t *testing.T) {
 	}
 	require.Len(t, s.finishTimes, len(jobs))
 }
+
+// A prover leaves a planner whose jobs show no progress.
+func TestSecondProofCountsAsProgressOfItsJob(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, cost.Default, 1)
+	s.sendReport(s.AddKeylessWorker("a", "address"), fleet.Report{SlotCount: 1, Holdings: fleet.Holdings{IsPartial: true}})
+	j := s.submitEpoch(1, 1, fleet.ClassRequired)[0]
+	for lastWork := uint64(0); s.Now < proofCost-time.Second; {
+		s.AdvanceTo(s.Now + time.Second)
+		stage, work := s.GetProgress(j)
+		require.Equal(t, plan.StageProving, stage)
+		require.Greater(t, work, lastWork)
+		lastWork = work
+	}
+}

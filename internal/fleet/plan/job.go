@@ -215,5 +215,9 @@ func (p *Planner) GetProgress(j *Job) (stage Stage, work uint64) {
 			stage = StageProving
 		}
 	}
+	if f := p.fallback; f.original == j {
+		secondStage, secondWork := p.GetProgress(f.job)
+		return max(stage, secondStage), j.work + secondWork
+	}
 	return stage, j.work
 }
