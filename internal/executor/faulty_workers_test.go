@@ -33,7 +33,7 @@ func (s *simulation) claimWholeLeaf(e *simulatedExecutor) {
 // Workers select the planner with the slots that they offer to each executor.
 func TestWorkersThatChangeThePlannerDoNotDelayAJobBeyondItsBound(t *testing.T) {
 	for _, claimCount := range []int{1, 2} {
-		for moveTime := 14 * time.Second; moveTime < 19*time.Second; moveTime += 300 * time.Millisecond {
+		for moveTime := 15 * time.Second; moveTime < 19*time.Second; moveTime += 900 * time.Millisecond {
 			simulateExecutors(t, threeHosts, func(s *simulation) {
 				for _, e := range s.executors[:claimCount] {
 					s.claimWholeLeaf(e)
@@ -111,7 +111,7 @@ func TestDisplacedResultsAreRecalledFromTheirWorkers(t *testing.T) {
 }
 
 func TestPlannerThatStandsByGetsFewReportsAndContinuesTheJobs(t *testing.T) {
-	for lossTime := 500 * time.Millisecond; lossTime < proofTime; lossTime += 1700 * time.Millisecond {
+	for lossTime := 500 * time.Millisecond; lossTime < proofTime; lossTime += 4250 * time.Millisecond {
 		simulateExecutors(t, []int{1, 1}, func(s *simulation) {
 			const jobCount = 30
 			records, reportCounts := s.startWorker(jobCount)

@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	// ReportInterval is the longest time between two reports of an executor's worker. Other workers can be thousands, so
-	// that time is KeylessReportInterval for them, and StandbyReportInterval after a report with IsStandby.
-	ReportInterval        = 200 * time.Millisecond
+	// ReportInterval is the longest time between two reports of an executor's worker.
+	ReportInterval = 200 * time.Millisecond
+	// KeylessReportInterval is that time for the other workers, which can be thousands.
 	KeylessReportInterval = 2 * ReportInterval
+	// StandbyReportInterval is that time after a report with IsStandby.
 	StandbyReportInterval = 10 * ReportInterval
 	// MaxSlotCount limits the slots of one worker.
 	MaxSlotCount = 1024

@@ -242,7 +242,8 @@ func TestOrdersThatWorkersCauseDoNotEndEveryPlanEarly(t *testing.T) {
 func TestSecondProofCountsAsProgressOfItsJob(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, cost.Default, 1)
-	s.sendReport(s.AddKeylessWorker("a", "address"), fleet.Report{SlotCount: 1, Holdings: fleet.Holdings{IsPartial: true}})
+	withoutData := fleet.Report{SlotCount: 1, Holdings: fleet.Holdings{IsPartial: true}}
+	s.sendReport(s.AddKeylessWorker("a", "address"), withoutData)
 	j := s.submitEpoch(1, 1, fleet.ClassRequired)[0]
 	for lastWork := uint64(0); s.Now < proofCost-time.Second; {
 		s.AdvanceTo(s.Now + time.Second)

@@ -34,8 +34,8 @@ type proof struct {
 	results []fleet.Result
 	// isKnown means that the proof has had a job, or the result of an executor.
 	isKnown bool
-	// involvesKeyless means that a keyless worker has had a task or a part of the proof. excludesKeyless means that none
-	// has, and that none may.
+	// involvesKeyless means that a keyless worker has had a task or a part of the proof. excludesKeyless means that
+	// none has, and that none may.
 	involvesKeyless, excludesKeyless bool
 	// executedEnd is the block index that finished passes have reached.
 	executedEnd int

@@ -11,8 +11,8 @@ import (
 // recallInterval is the shortest time between two recalls of results from all workers.
 const recallInterval = time.Second
 
-// recall recovers the results that the planner had no room for. Guests and faulty workers can fill any cache of its own,
-// but not the one in which each worker retains what it has computed for the deployment.
+// recall recovers the results that the planner had no room for. Guests and faulty workers can fill any cache of its
+// own, but not the one in which each worker retains what it has computed for the deployment.
 type recall struct {
 	// droppedEpoch is the latest of any result that the planner has dropped.
 	droppedEpoch protocol.Uint64

@@ -8,8 +8,8 @@ import (
 )
 
 // contention measures for how long other planners have kept the local slots from the deployment's jobs. A stolen
-// executor can declare any task required, so after getMaxWaitTime the local slots serve this planner's optional jobs too
-// before any other planner's.
+// executor can declare any task required, so after getMaxWaitTime the local slots serve this planner's optional jobs
+// too before any other planner's.
 type contention struct {
 	duration time.Duration
 	// lastTime is when duration last rose. It is forgotten getMaxWaitTime later.

@@ -74,20 +74,21 @@ func (j *Job) addWaitTime(w *Worker, duration time.Duration) {
 
 // endRun removes a task that its worker no longer runs. It is a loss for a job that has ordered it and still needs it.
 func (p *Planner) endRun(r *run) {
-	if !r.worker.IsExecutor() {
+	switch {
+	case !r.worker.IsExecutor():
 		// With two planners, an honest worker also drops a task that the other has cancelled, which foreignWaitTime
 		// limits, and refuses one for a slot that the other has just taken.
 		hasLostRace := r.reportNumber == 0 && r.worker.isProven && len(r.worker.runs) > r.worker.slotCount
 		if r.hasResult || (r.IsOwn && !hasLostRace) {
 			p.recordFault(r)
 		}
-	} else if r.IsOwn && r.worker != p.local {
+	case r.IsOwn && r.worker != p.local:
 		for _, j := range r.proof.jobs {
 			if r.Job == j.Job && p.canUseRun(j, r) {
 				j.addWaitTime(r.worker, p.getMaxWaitTime()/maxLossCount+1)
 			}
 		}
-	} else if r.IsOwn && !r.hasResult && r.Rank.Class != fleet.ClassGuest {
+	case r.IsOwn && !r.hasResult && r.Rank.Class != fleet.ClassGuest:
 		p.addContention(p.now.Sub(r.startTime)) // Another planner has cancelled it, or has taken its slot first.
 	}
 	p.removeRun(r)

@@ -62,7 +62,7 @@ func (w *Worker) Connect(
 		return w.Serve(ctx, streamLink{stream: stream, genesis: w.options.Genesis}, false)
 	}
 	backoff := retry.Backoff{Min: minRedialDelay, Max: maxRedialDelay}
-	for {
+	for lastCode := codes.OK; ; {
 		startTime := time.Now()
 		err := serve()
 		if ctx.Err() != nil || status.Code(err) == codes.AlreadyExists {
@@ -71,7 +71,8 @@ func (w *Worker) Connect(
 		if time.Since(startTime) > maxRedialDelay {
 			backoff.Reset()
 		}
-		if !backoff.HasWaited() {
+		if !backoff.HasWaited() || status.Code(err) != lastCode {
+			lastCode = status.Code(err)
 			logger.Warn("an executor cannot use these slots", "error", err)
 		}
 		backoff.Wait(ctx)

@@ -20,8 +20,8 @@ const (
 	retainedResultCount = 1 << 14
 	// standbyTimeout is the time after its last order until which a planner counts as active.
 	standbyTimeout = time.Minute
-	// Regular reports leave at multiples of reportAlignment on the wall clock, so that a planner wakes once for an eighth
-	// of its workers. A longer one would fill its link's queue.
+	// Regular reports leave at multiples of reportAlignment on the wall clock, so that a planner wakes once for an
+	// eighth of its workers. A longer one would fill its link's queue.
 	reportAlignment = 50 * time.Millisecond
 )
 

@@ -111,6 +111,7 @@ var workerFaults = []fault{
 	{kind: "worker_hang", inject: (*injector).runHangingWorker, appliesTo: (*Options).hasWorkers},
 	{kind: "worker_new_ids", inject: (*injector).renameFaultyWorkers, appliesTo: (*Options).hasWorkers},
 	{kind: "worker_oversized", inject: (*injector).sendOversizedReports, appliesTo: (*Options).hasWorkers},
+	{kind: "worker_false_slots", inject: (*injector).offerFalseSlots, appliesTo: (*Options).hasWorkers},
 }
 
 // A schedule's index selects its random numbers, so a new one goes last.

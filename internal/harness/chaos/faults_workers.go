@@ -9,11 +9,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/fleetpb"
 	"arbiter/internal/fleet/wire"
 	"arbiter/internal/harness/testworker"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/transport"
 )
 
@@ -110,11 +112,6 @@ func (i *injector) renameFaultyWorkers() {
 
 // sendOversizedReports sends each executor reports that exceed a limit. It must end every such stream.
 func (i *injector) sendOversizedReports() {
-	identity, err := i.GetWorker().GetTLS().Load(pki.RoleWorker)
-	if err != nil {
-		i.abort(err)
-		return
-	}
 	reports := []*fleetpb.Report{
 		{SlotCount: 1, Results: []*fleetpb.Result{{ErrorMessage: string(make([]byte, wire.MaxMessageSize))}}},
 		{SlotCount: wire.MaxSlotCount + 1},
@@ -122,31 +119,55 @@ func (i *injector) sendOversizedReports() {
 	}
 	for end := time.Now().Add(i.window); time.Now().Before(end) && i.ctx.Err() == nil; {
 		address, report := choose(i.random, i.executors).WorkerAddress, choose(i.random, reports)
-		i.waitUntil(func(ctx context.Context) error { return i.requireRefusal(ctx, identity, address, report) })
+		i.waitUntil(func(ctx context.Context) error { return i.requireRefusal(ctx, address, report) })
 		i.sleepBetween(0, retryInterval)
 	}
 }
 
 // requireRefusal returns nil once the executor at address has refused report. Another fault may have stopped it.
-func (c *cluster) requireRefusal(
-	ctx context.Context, identity *pki.Identity, address string, report *fleetpb.Report,
-) error {
+func (c *cluster) requireRefusal(ctx context.Context, address string, report *fleetpb.Report) error {
+	err := c.repeatReport(ctx, address, report)
+	if code := status.Code(err); code == codes.ResourceExhausted || code == codes.InvalidArgument {
+		return nil
+	}
+	return err
+}
+
+// offerFalseSlots makes one executor after another the planner, with slots that ignore their orders.
+func (i *injector) offerFalseSlots() {
+	end := time.Now().Add(i.window + time.Second)
+	for index := i.random.IntN(len(i.executors)); time.Now().Before(end) && i.ctx.Err() == nil; index++ {
+		ctx, cancel := context.WithTimeout(i.ctx, i.chooseDuration(500*time.Millisecond, time.Second))
+		address := i.executors[index%len(i.executors)].WorkerAddress
+		_ = i.repeatReport(ctx, address, &fleetpb.Report{SlotCount: wire.MaxSlotCount}) // The executor may be down.
+		<-ctx.Done()
+		cancel()
+	}
+}
+
+// repeatReport sends report as a worker until ctx ends, or the executor at address ends the stream.
+func (c *cluster) repeatReport(ctx context.Context, address string, report *fleetpb.Report) error {
+	identity, err := c.GetWorker().GetTLS().Load(pki.RoleWorker)
+	if err != nil {
+		return err
+	}
 	connection, err := transport.Dial(address, identity.NewClientConfig(pki.RoleExecutor, ""))
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	ctx = wire.Identity{ID: "oversized", GenesisHash: c.Domain.GenesisHash}.AddToContext(ctx)
+	ctx = wire.Identity{ID: "false-reports", GenesisHash: c.Domain.GenesisHash}.AddToContext(ctx)
 	stream, err := fleetpb.NewFleetClient(connection).Work(ctx)
 	if err != nil {
 		return err
 	}
-	_ = stream.Send(report) // Recv returns the cause of a failure.
+	go func() {
+		for stream.Send(report) == nil { // Recv returns the cause of a failure.
+			service.Sleep(stream.Context(), fleet.ReportInterval)
+		}
+	}()
 	for err == nil {
 		_, err = stream.Recv()
-	}
-	if code := status.Code(err); code == codes.ResourceExhausted || code == codes.InvalidArgument {
-		return nil
 	}
 	return err
 }

@@ -70,7 +70,9 @@ func startLimitedServer(t *testing.T) *limitedServer {
 		}
 		return nil
 	})
-	service := &grpc.ServiceDesc{ServiceName: "test.Echo", HandlerType: new(any), Streams: []grpc.StreamDesc{echoStream}}
+	service := &grpc.ServiceDesc{
+		ServiceName: "test.Echo", HandlerType: new(any), Streams: []grpc.StreamDesc{echoStream},
+	}
 	s.ForRole(pki.RoleReplica).RegisterService(service, s)
 	go func() { _ = s.Serve(t.Context(), listener, identity.NewServerConfig(pki.RoleReplica)) }()
 	return s
