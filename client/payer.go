@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
@@ -38,4 +40,35 @@ func verifyRelease(verifier *opstack.ReleaseVerifier, accepted protocol.Root, re
 			"the release names epoch %d, but the root is that of epoch %d", release.Epoch, accepted.Epoch)
 	}
 	return verifier.VerifyRelease(accepted.Root, release)
+}
+
+// LinkVerifier is the part of Client that verifies a link.
+type LinkVerifier interface {
+	VerifyLink(ctx context.Context, parentID protocol.Hash, root protocol.Root) ([]protocol.Hash, error)
+}
+
+// VerifyLinks calls VerifyLink concurrently for the roots that continue parent, except where isTrusted, which may be
+// nil, returns true. It returns the checkpoints of each verified link at its root's index, and the first error.
+func VerifyLinks(
+	ctx context.Context, verifier LinkVerifier, parent protocol.Root, roots []protocol.Root,
+	isTrusted func(epoch protocol.Uint64) bool,
+) ([][]protocol.Hash, error) {
+	const maxRequestCount = 32
+	checkpoints := make([][]protocol.Hash, len(roots))
+	var requests errgroup.Group
+	requests.SetLimit(maxRequestCount)
+	for index, root := range roots {
+		if root.Epoch != parent.Epoch+1 {
+			continue
+		}
+		parentID := parent.ClaimID
+		parent = root
+		if isTrusted == nil || !isTrusted(root.Epoch) {
+			requests.Go(func() (err error) {
+				checkpoints[index], err = verifier.VerifyLink(ctx, parentID, root)
+				return err
+			})
+		}
+	}
+	return checkpoints, requests.Wait()
 }

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"arbiter/internal/opstack"
 	"arbiter/internal/wire/quorum"
 	"arbiter/protocol"
@@ -23,8 +21,7 @@ const (
 	// majorityTimeout ends the wait for a replica that does not answer.
 	majorityTimeout = 5 * time.Second
 	// rootTimeout ends the wait for a resolved root that has no certificate.
-	rootTimeout     = 2 * time.Second
-	maxLinkRequests = 32
+	rootTimeout = 2 * time.Second
 )
 
 // SummaryReader is the part of Client that reads the summary.
@@ -104,20 +101,26 @@ func (c *Client) StreamPayments(
 			yield(Payment{}, err)
 			return
 		}
-		s := &paymentStream{verifyLink: c.VerifyLink, genesisHash: c.options.GenesisHash, hold: hold}
+		s := &paymentStream{verifier: c, hold: hold}
+		s.reader.Domain, s.reader.Signers = domain, c.options.Signers
 		for _, endpoint := range opstack.RemoveDuplicateURLs(c.options.Endpoints) {
-			s.replicas = append(s.replicas, c.SingleAttempt(slices.Index(c.options.Endpoints, endpoint)))
+			s.reader.Replicas = append(s.reader.Replicas, c.SingleAttempt(slices.Index(c.options.Endpoints, endpoint)))
 		}
 		s.run(ctx, cursor, yield)
 	}
 }
 
+// paymentReplica returns only roots with a verified certificate.
+type paymentReplica interface {
+	PayerReplica
+	GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
+}
+
 // paymentStream keeps no release in memory. It reads those that wait for a hold again when that has ended.
 type paymentStream struct {
-	replicas    paymentReplicas
-	verifyLink  func(ctx context.Context, parentID protocol.Hash, root protocol.Root) ([]protocol.Hash, error)
-	genesisHash protocol.Hash
-	hold        time.Duration
+	reader   PayerReader[paymentReplica]
+	verifier LinkVerifier
+	hold     time.Duration
 
 	clock HoldClock
 	// control is the last one of a majority, which was requested at controlTime.
@@ -144,7 +147,7 @@ func (s *paymentStream) run(ctx context.Context, cursor PaymentCursor, yield fun
 		if err == nil {
 			err = s.scanReleases(ctx, yield)
 		}
-		if err = cmp.Or(err, sleepBetweenPolls(ctx)); err != nil {
+		if err = cmp.Or(err, sleepFor(ctx, paymentPollInterval)); err != nil {
 			if !errors.Is(err, errStreamStopped) {
 				yield(Payment{}, err)
 			}
@@ -153,9 +156,9 @@ func (s *paymentStream) run(ctx context.Context, cursor PaymentCursor, yield fun
 	}
 }
 
-func sleepBetweenPolls(ctx context.Context) error {
+func sleepFor(ctx context.Context, duration time.Duration) error {
 	select {
-	case <-time.After(paymentPollInterval):
+	case <-time.After(duration):
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -169,18 +172,28 @@ func (s *paymentStream) waitUntilUnpaused(ctx context.Context) error {
 			return err
 		}
 		requestTime, holdTime := time.Now(), s.clock.GetTime()
-		if summary, hasMajority := ReadMajorityControl(ctx, s.replicas); hasMajority {
-			s.control, s.controlTime = summary.Bridge, requestTime
-			s.clock.RenewLease(summary.Bridge.Paused)
-			if !summary.Bridge.Paused {
+		if control, err := s.readControl(ctx); err == nil {
+			s.control, s.controlTime = control, requestTime
+			s.clock.RenewLease(control.Paused)
+			if !control.Paused {
 				s.endHolds(holdTime)
 				return nil
 			}
 		}
-		if err := sleepBetweenPolls(ctx); err != nil {
+		if err := sleepFor(ctx, paymentPollInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// readControl returns a majority's bridge state. The end of a pause needs a certificate, and so does an unpaused state
+// without a majority.
+func (s *paymentStream) readControl(ctx context.Context) (protocol.BridgeState, error) {
+	summary, hasMajority := ReadMajorityControl(ctx, s.reader.Replicas)
+	if summary.Bridge.Paused || (hasMajority && !s.control.Paused) {
+		return summary.Bridge, nil
+	}
+	return s.reader.GetControl(ctx)
 }
 
 // endHolds clears the roots whose hold had ended at the reading holdTime, which precedes controlTime.
@@ -200,26 +213,19 @@ func (s *paymentStream) acceptRoots(ctx context.Context) error {
 	if nextEpoch > s.resolvedEpoch {
 		return nil
 	}
-	roots := s.replicas.readRoots(ctx, nextEpoch)
-	links, ctx := errgroup.WithContext(ctx)
-	links.SetLimit(maxLinkRequests)
-	parentID := s.genesisHash
-	if len(s.roots) > 0 {
-		parentID = s.roots[len(s.roots)-1].ClaimID
-	}
+	roots := s.readRoots(ctx, nextEpoch)
 	for index, root := range roots {
-		linkedID := parentID
-		links.Go(func() error {
-			if root.Epoch == s.cursor.ClearedEpoch && root.ClaimID != s.cursor.ClearedClaimID {
-				return fmt.Errorf("%w: epoch %d has claim %s, expected %s",
-					ErrFork, root.Epoch, root.ClaimID, s.cursor.ClearedClaimID)
-			}
-			_, err := s.verifyLink(ctx, linkedID, root)
-			return err
-		})
-		parentID, roots[index].Signatures = root.ClaimID, nil
+		if root.Epoch == s.cursor.ClearedEpoch && root.ClaimID != s.cursor.ClearedClaimID {
+			return fmt.Errorf("%w: epoch %d has claim %s, expected %s",
+				ErrFork, root.Epoch, root.ClaimID, s.cursor.ClearedClaimID)
+		}
+		roots[index].Signatures = nil
 	}
-	if err := links.Wait(); err != nil {
+	parent := protocol.Root{ClaimID: s.reader.Domain.GenesisHash}
+	if len(s.roots) > 0 {
+		parent = s.roots[len(s.roots)-1]
+	}
+	if _, err := VerifyLinks(ctx, s.verifier, parent, roots, nil); err != nil {
 		return err
 	}
 	s.roots = append(s.roots, roots...)
@@ -227,9 +233,35 @@ func (s *paymentStream) acceptRoots(ctx context.Context) error {
 	return nil
 }
 
+// readRoots returns the first page that is not empty, or nil: a root without a certificate must not delay the releases
+// of earlier ones.
+func (s *paymentStream) readRoots(ctx context.Context, from protocol.Uint64) []protocol.Root {
+	hasRoots := func(result quorum.Result[[]protocol.Root]) bool { return len(result.Answer) > 0 }
+	results := quorum.Reader[paymentReplica, []protocol.Root]{
+		Nodes: s.reader.Replicas, Timeout: rootTimeout,
+		Query: func(ctx context.Context, replica paymentReplica) ([]protocol.Root, error) {
+			page, err := replica.GetRoots(ctx, from, 0)
+			return page.Items, err
+		},
+	}.Collect(ctx, func(results quorum.Results[[]protocol.Root]) bool { return slices.ContainsFunc(results, hasRoots) })
+	if index := slices.IndexFunc(results, hasRoots); index >= 0 {
+		return results[index].Answer
+	}
+	return nil
+}
+
+// readListSummary returns a summary whose list of releases and resolved epoch a majority reports. A certificate shows
+// that releases are listed, but only a majority shows that no later one is.
+func (s *paymentStream) readListSummary(ctx context.Context) (protocol.Summary, error) {
+	summary, _, err := newSummaryReader(s.reader.Replicas).ReadMajority(ctx, func(a, b protocol.Summary) bool {
+		return a.ReleaseCount == b.ReleaseCount && a.ReleaseHash == b.ReleaseHash && a.ResolvedEpoch == b.ResolvedEpoch
+	}, quorum.FailEarly)
+	return summary, err
+}
+
 // scanReleases yields the releases that are new, or whose hold has ended since the last scan.
 func (s *paymentStream) scanReleases(ctx context.Context, yield func(Payment, error) bool) error {
-	summary, err := s.replicas.readListSummary(ctx)
+	summary, err := s.readListSummary(ctx)
 	if err != nil {
 		return nil //nolint:nilerr // The replicas differ while the list grows, and the next poll asks again.
 	}
@@ -241,15 +273,16 @@ func (s *paymentStream) scanReleases(ctx context.Context, yield func(Payment, er
 	if cursor.ClearedEpoch > s.scannedEpoch {
 		position = cursor.Paid
 	}
-	reader := ReleaseReader{Lister: s.replicas}
+	reader := ReleaseReader{GetPage: s.reader.GetReleases}
 	reader.GetAcceptedRoot = func(_ context.Context, epoch protocol.Uint64) (*protocol.Root, error) {
 		if epoch > cursor.ClearedEpoch {
 			return nil, nil
 		}
 		return &roots[epoch-1], nil
 	}
-	for releases, err := range reader.ReadPages(ctx, position.Count+1, summary) {
-		if errors.Is(err, quorum.ErrNoMajority) {
+	for releases, err := range reader.ReadPages(ctx, position.Count+1, summary.ReleaseCount) {
+		// A restore can have shortened the list since the summary.
+		if errors.Is(err, quorum.ErrNoMajority) || errors.Is(err, errEmptyPage) {
 			// The next scan begins at cursor.Paid, and so can repeat some payments.
 			s.cursor.Paid, s.scanned = cursor.Paid, cursor.Paid
 			return nil

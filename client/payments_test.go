@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,7 +24,36 @@ type fakeOutbox struct {
 	releases []protocol.Release
 	control  protocol.BridgeState
 	// changePage, unless it is nil, falsifies each page of releases.
-	changePage func([]protocol.ReleaseRecord) []protocol.ReleaseRecord
+	changePage  func([]protocol.ReleaseRecord) []protocol.ReleaseRecord
+	ruleVersion protocol.Uint64
+	// voters has the state that the voters sign. If it is nil, that is this replica's own.
+	voters *fakeOutbox
+	// lastCertificate, once it is set, is the answer to every request for a certificate.
+	lastCertificate []protocol.Signature
+	// paymentReplica is nil. A stream reads neither deposits nor payouts.
+	paymentReplica
+}
+
+func (o *fakeOutbox) CertifyStatement(
+	ctx context.Context, requested protocol.Statement, _ []protocol.Address,
+) (replayed []protocol.Signature, _ error) {
+	if o.applyChange(func() { replayed = o.lastCertificate }); replayed != nil {
+		return replayed, nil
+	}
+	voters := cmp.Or(o.voters, o)
+	summary, _ := voters.GetSummary(ctx)
+	actual := protocol.DescribeBridge(summary.Bridge)
+	if requested.Subject == protocol.SubjectReleases {
+		page, _ := voters.GetReleases(ctx, requested.First, int(requested.Count))
+		actual = protocol.DescribeReleases(requested.First, page.Items)
+	}
+	return protocoltest.CertifyIfEqual(new(protocol.Domain), requested, actual)
+}
+
+func newTestReader(replicas ...paymentReplica) PayerReader[paymentReplica] {
+	return PayerReader[paymentReplica]{
+		Domain: new(protocol.Domain), Signers: []protocol.Address{protocoltest.Voter.Address()}, Replicas: replicas,
+	}
 }
 
 func newTestReleases(epoch protocol.Uint64) (protocol.Hash, []protocol.Release) {
@@ -61,6 +91,7 @@ func (o *fakeOutbox) listRelease(epoch protocol.Uint64, index int, changes ...fu
 func (o *fakeOutbox) GetSummary(context.Context) (summary protocol.Summary, err error) {
 	o.applyChange(func() {
 		summary.ResolvedEpoch, summary.Bridge = protocol.Uint64(len(o.roots)), o.control
+		summary.RuleVersion = o.ruleVersion
 		for _, release := range o.releases {
 			summary.ReleaseCount++
 			summary.ReleaseHash = protocol.ChainRelease(summary.ReleaseHash, release)
@@ -114,7 +145,7 @@ type testPayer struct {
 
 func startPayer(t *testing.T, cursor PaymentCursor, source *fakeOutbox, otherReplicas ...paymentReplica) *testPayer {
 	p := &testPayer{t: t}
-	s := &paymentStream{verifyLink: source.VerifyLink, replicas: append(otherReplicas, source), hold: testHold}
+	s := &paymentStream{verifier: source, reader: newTestReader(append([]paymentReplica{source}, otherReplicas...)...), hold: testHold}
 	go s.run(t.Context(), cursor, func(payment Payment, err error) bool {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -212,9 +243,11 @@ func TestOneLyingReplicaNeitherHidesNorRepeatsAPayment(t *testing.T) {
 		"empty page":    func(o *fakeOutbox) { o.changePage = func(page) page { return nil } },
 		"wrong number":  func(o *fakeOutbox) { o.changePage = func(items page) page { return items[1:] } },
 	} {
-		t.Run(name, func(t *testing.T) {
+		for _, ruleVersion := range []protocol.Uint64{protocol.RuleVersion4, protocol.RuleVersion5} {
 			synctest.Test(t, func(t *testing.T) {
-				liar, honest := new(fakeOutbox), new(fakeOutbox)
+				t.Logf("%s under rule version %d", name, ruleVersion)
+				honest := &fakeOutbox{ruleVersion: ruleVersion}
+				liar := &fakeOutbox{ruleVersion: ruleVersion, voters: honest}
 				var hashes []protocol.Hash
 				for _, replica := range []*fakeOutbox{liar, honest} {
 					replica.resolveEpoch()
@@ -225,6 +258,22 @@ func TestOneLyingReplicaNeitherHidesNorRepeatsAPayment(t *testing.T) {
 				payer.requirePaidWithin(2*testHold, hashes...)
 				require.NoError(t, payer.err)
 			})
-		})
+		}
 	}
+}
+
+func TestCertificateFromBeforeAPauseDoesNotEndIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := new(fakeOutbox)
+		liar := &fakeOutbox{ruleVersion: protocol.RuleVersion5, voters: voters}
+		reader := newTestReader(liar)
+		_, err := reader.GetControl(t.Context())
+		require.NoError(t, err)
+		earlier, err := liar.CertifyStatement(t.Context(), protocol.DescribeBridge(liar.control), nil)
+		require.NoError(t, err)
+		liar.applyChange(func() { liar.lastCertificate = earlier })
+		voters.applyChange(func() { voters.control.Paused = true })
+		_, err = reader.GetControl(t.Context())
+		require.ErrorContains(t, err, "has 0 valid signatures")
+	})
 }

@@ -15,6 +15,8 @@ import (
 // readAheadPageCount lets a ReleaseReader fetch and verify pages while its caller saves an earlier one.
 const readAheadPageCount = 4
 
+var errEmptyPage = fmt.Errorf("%w: the page is empty", ErrInvalidResponse)
+
 // ReleaseLister is the part of Client that lists releases.
 type ReleaseLister interface {
 	GetReleases(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.ReleaseRecord], error)
@@ -40,7 +42,8 @@ type CheckedRelease struct {
 
 // ReleaseReader reads and verifies the list of releases. It applies no hold, pause or denial: see StreamPayments.
 type ReleaseReader struct {
-	Lister ReleaseLister
+	// GetPage is PayerReader.GetReleases, or a result of SelectReleasePages beside GetConfirmedPage.
+	GetPage PageFunc[protocol.ReleaseRecord]
 	// GetConfirmedPage, unless it is nil, reads a page again if it has a release that is not proven. The hash chain of
 	// the list covers neither a proof nor the flag Imported, so one replica could otherwise prevent a payment for good.
 	GetConfirmedPage PageFunc[protocol.ReleaseRecord]
@@ -49,10 +52,10 @@ type ReleaseReader struct {
 	GetAcceptedRoot func(ctx context.Context, epoch protocol.Uint64) (*protocol.Root, error)
 }
 
-// ReadPages yields the releases from number first to summary.ReleaseCount, in pages that are not empty. It ends after
+// ReadPages yields the releases from number first to last, in pages that are not empty. It ends after
 // it yields an error.
 func (r ReleaseReader) ReadPages(
-	ctx context.Context, first protocol.Uint64, summary protocol.Summary,
+	ctx context.Context, first, last protocol.Uint64,
 ) iter.Seq2[[]CheckedRelease, error] {
 	return func(yield func([]CheckedRelease, error) bool) {
 		var reader sync.WaitGroup
@@ -63,7 +66,7 @@ func (r ReleaseReader) ReadPages(
 		var readError error
 		reader.Go(func() {
 			defer close(pages)
-			readError = r.sendPages(ctx, first, summary, pages)
+			readError = r.sendPages(ctx, first, last, pages)
 		})
 		for page := range pages {
 			if !yield(page, nil) {
@@ -77,12 +80,11 @@ func (r ReleaseReader) ReadPages(
 }
 
 func (r ReleaseReader) sendPages(
-	ctx context.Context, first protocol.Uint64, summary protocol.Summary, pages chan<- []CheckedRelease,
+	ctx context.Context, first, last protocol.Uint64, pages chan<- []CheckedRelease,
 ) error {
-	getPage := SelectReleasePages(r.Lister, summary.RuleVersion)
-	for first <= summary.ReleaseCount {
-		limit := int(min(summary.ReleaseCount-first+1, protocol.MaxBatchReleaseCount))
-		checked, err := r.readPage(ctx, getPage, first, limit)
+	for first <= last {
+		limit := int(min(last-first+1, protocol.MaxBatchReleaseCount))
+		checked, err := r.readPage(ctx, r.GetPage, first, limit)
 		if r.GetConfirmedPage != nil && slices.ContainsFunc(checked, isUnproven) {
 			checked, err = r.readPage(ctx, r.GetConfirmedPage, first, limit)
 		}
@@ -108,8 +110,10 @@ func (r ReleaseReader) readPage(
 	if err != nil {
 		return nil, fmt.Errorf("read release %d: %w", first, err)
 	}
-	if len(page.Items) == 0 || len(page.Items) > limit {
-		return nil, fmt.Errorf("%w: the page at release %d has %d items, expected 1 to %d",
+	if len(page.Items) == 0 {
+		return nil, fmt.Errorf("%w at release %d", errEmptyPage, first)
+	} else if len(page.Items) > limit {
+		return nil, fmt.Errorf("%w: the page at release %d has %d items, limit %d",
 			ErrInvalidResponse, first, len(page.Items), limit)
 	}
 	return r.checkReleases(ctx, first, page.Items)

@@ -74,9 +74,7 @@ Failing without a majority was rejected again: replicas that are lost for good, 
 block every payout. So the fallback stays. It needs a faulty replica and a bridge that can't reach any honest one for 5 s,
 and the bridge still pays no more than the custodian's deposits.
 
-The replacement is a custodian's certificate in the next rule version: store the payout chain in every deployment, and
-sign it without a vault address. The end of a pause has no certificate either. One would have to prove that it is recent,
-because an old "not paused" stays validly signed. The start of a pause and a denial must never wait for one.
+The replacement is in [certified-statements.md](certified-statements.md). It signs pages instead of the hash chain.
 
 ## Size
 

@@ -25,6 +25,7 @@ var typeDefinitions = map[string]string{
 	"Receipt": "uint64 epoch,uint64 segment,bytes32 inputsRoot,bytes32 preRoot," +
 		"bytes32 postRoot,address beneficiary",
 	"Root":             "uint64 epoch,uint64 l2BlockNumber,bytes32 root,bytes32 claimId",
+	"Statement":        "string subject,uint64 first,uint64 count,bytes32 contentHash,bytes32 nonce",
 	"Challenge":        "address sender,bytes32 challenge",
 	"Governance":       "address sender,bytes32 action",
 	"ChangeParameters": "uint64 number,Parameters parameters",
@@ -133,6 +134,9 @@ func TestOtherDigestsMatchGenericEIP712(t *testing.T) {
 		hashTypedData(t, domain, "Receipt", mergeMessage(t, protocol.ProveFault{Receipt: receipt})["receipt"]),
 		domain.HashReceipt(&receipt))
 	require.Equal(t, hashTypedData(t, domain, "Root", root), domain.HashRoot(root))
+	statement := protocol.DescribePayouts(4, []protocol.Payout{{Number: 4}})
+	statement.Nonce = protocol.Hash{5}
+	require.Equal(t, hashTypedData(t, domain, "Statement", statement), domain.HashStatement(statement))
 	require.Equal(
 		t,
 		hashTypedData(

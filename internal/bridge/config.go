@@ -56,7 +56,7 @@ func (c *Config) Validate() error {
 	return cmp.Or(
 		config.CheckRequired("genesis", c.Genesis),
 		config.CheckRequired("data_dir", c.DataDir),
-		config.CheckProtectedURLs("arbiter_urls", c.ArbiterURLs...), // Payouts and pauses have no certificate.
+		config.CheckProtectedURLs("arbiter_urls", c.ArbiterURLs...), // A pause has no certificate.
 		checkSigners(c.Signers),
 		config.CheckAddress("rpc_listen", c.RPCListen),
 		config.CheckRange("hold", c.Hold, 0, config.Duration(protocol.MaxWindow)),

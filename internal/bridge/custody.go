@@ -32,7 +32,7 @@ func newCustody(f *follower) *custody {
 	c.deposits = list[protocol.DepositRecord]{
 		source: source[protocol.DepositRecord]{
 			itemName: "deposit", getPageSize: f.getPageSize,
-			getPage:   readFromMajority(f, f.arbiter.GetDeposits, replicaClient.GetDeposits),
+			getPage:   f.getReader().GetDeposits,
 			getNumber: func(deposit protocol.DepositRecord) protocol.Uint64 { return deposit.Number },
 		},
 		store: c.store, table: tableDeposits, extendHash: chainDeposit, saveItem: (*transaction).recordDeposit,
@@ -44,7 +44,7 @@ func newCustody(f *follower) *custody {
 		store:  c.store, table: tablePayouts, extendHash: protocol.ChainPayout, saveItem: (*transaction).executePayout,
 		isEqual: isSamePayout,
 	}
-	c.payouts.getPage = readFromMajority(f, f.arbiter.GetPayouts, replicaClient.GetPayouts)
+	c.payouts.getPage = f.getReader().GetPayouts
 	if f.domain.Vault != nil {
 		c.payouts.saveItem = (*transaction).recordPayout // The vault pays on L1.
 	} else {
@@ -84,7 +84,7 @@ func (c *custody) extendLists(ctx context.Context, summary protocol.Summary) err
 	recorded := c.store.getHeader()
 	hasDuePayouts := summary.PayoutCount > recorded.PayoutCount || recorded.UncreditedPayoutCount > 0
 	if err == nil && hasDuePayouts && c.verifier != nil {
-		summary.Bridge, err = c.follower.confirmControl(ctx, summary.Bridge)
+		summary.Bridge, err = c.follower.confirmForCredit(ctx, summary.Bridge)
 	}
 	if err == nil {
 		err = c.store.updateState(func(t *transaction) error {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
+	"arbiter/protocol/protocoltest"
 )
 
 var (
@@ -49,6 +51,8 @@ type fakeArbiter struct {
 	droppedBatchCount int
 	// unresolvedCount is the number of sealed epochs after the roots.
 	unresolvedCount int
+	// voters has the state that the voters sign. If it is nil, that is this replica's own.
+	voters *fakeArbiter
 }
 
 // newArbiter returns an arbiter with rule version 3 that accepts releases from bridgeSigner.
@@ -200,6 +204,37 @@ func (a *fakeArbiter) GetPackedReleases(
 	return a.GetReleases(ctx, from, limit)
 }
 
+func (a *fakeArbiter) CertifyStatement(
+	ctx context.Context, requested protocol.Statement, _ []protocol.Address,
+) ([]protocol.Signature, error) {
+	voters, first, limit := cmp.Or(a.voters, a), requested.First, int(requested.Count)
+	summary, err := voters.GetSummary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	actual := protocol.DescribeBridge(summary.Bridge)
+	switch requested.Subject {
+	case protocol.SubjectDeposits:
+		page, _ := voters.GetDeposits(ctx, first, limit)
+		actual = protocol.DescribeDeposits(first, page.Items)
+	case protocol.SubjectPayouts:
+		page, _ := voters.GetPayouts(ctx, first, limit)
+		actual = protocol.DescribePayouts(first, page.Items)
+	case protocol.SubjectReleases:
+		page, _ := voters.GetReleases(ctx, first, limit)
+		actual = protocol.DescribeReleases(first, page.Items)
+	case protocol.SubjectBridge:
+	}
+	return protocoltest.CertifyIfEqual(newTestDomain(), requested, actual)
+}
+
+// newCluster returns an honest replica with ruleVersion, and one whose changes the voters do not sign.
+func newCluster(ruleVersion protocol.Uint64) (honest, faulty *fakeArbiter) {
+	honest, faulty = newArbiter(), newArbiter()
+	honest.ruleVersion, faulty.ruleVersion, faulty.voters = ruleVersion, ruleVersion, honest
+	return honest, faulty
+}
+
 func (a *fakeArbiter) GetGovernance(
 	context.Context, protocol.Uint64, int,
 ) (page protocol.Page[protocol.GovernanceRecord], err error) {
@@ -303,8 +338,12 @@ func reopenAfterPowerLoss(t *testing.T, fs *vfs.MemFS) *store {
 }
 
 func newTestFollower(arbiter *fakeArbiter, s *store, replicas ...replicaClient) *follower {
+	if len(replicas) == 0 {
+		replicas = newPolledReplicas(arbiter)
+	}
 	return newFollower(followerOptions{
-		domain: newTestDomain(), arbiter: arbiter, replicas: replicas, signer: bridgeSigner, store: s,
+		signers: []protocol.Address{protocoltest.Voter.Address()},
+		domain:  newTestDomain(), arbiter: arbiter, replicas: replicas, signer: bridgeSigner, store: s,
 		logger: slog.New(slog.DiscardHandler),
 	})
 }

@@ -36,12 +36,11 @@ const (
 
 // arbiterClient is the part of client.Client that the bridge uses. It returns only roots with a verified certificate.
 type arbiterClient interface {
-	linkVerifier
+	client.LinkVerifier
 	client.ReleaseLister
 	GetConfig(ctx context.Context) (protocol.Config, error)
 	GetSummary(ctx context.Context) (protocol.Summary, error)
 	GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
-	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
 	GetPayouts(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	GetGovernance(
 		ctx context.Context, from protocol.Uint64, limit int,
@@ -50,17 +49,11 @@ type arbiterClient interface {
 	ControlBridge(ctx context.Context, signer protocol.DigestSigner, control protocol.BridgeControl) error
 }
 
-type linkVerifier interface {
-	VerifyLink(ctx context.Context, parentID protocol.Hash, root protocol.Root) ([]protocol.Hash, error)
-}
-
 // replicaClient is the part of client.Client with which the bridge reads one replica.
 type replicaClient interface {
-	linkVerifier
+	client.LinkVerifier
+	client.PayerReplica
 	connect.RulesReader
-	client.ReleaseLister
-	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
-	GetPayouts(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	StreamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error]
 }
 
@@ -136,6 +129,10 @@ func newFollower(options followerOptions) *follower {
 	f.releasePoller = newPoller("reading releases", 0, f.synchronizeReleases)
 	f.custodyPoller = newPoller("reading deposits and payouts", 0, f.custody.synchronizeLists)
 	return f
+}
+
+func (f *follower) getReader() client.PayerReader[replicaClient] {
+	return client.PayerReader[replicaClient]{Domain: f.domain, Signers: f.signers, Replicas: f.replicas}
 }
 
 // checkReadiness returns nil if the bridge would release a valid claim, unless an operator has paused or denied it.
@@ -233,7 +230,7 @@ func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
 	summary = f.overruleSummary(ctx, summary, recorded)
 	if recorded.Control.Paused || recorded.ArePayoutsPaused || recorded.IsDenialUnconfirmed ||
 		recorded.isNewDenial(summary) || f.isControlOmitted.Load() {
-		if summary.Bridge, err = f.confirmControl(ctx, summary.Bridge); err != nil {
+		if summary.Bridge, err = f.confirmForRecord(ctx, summary.Bridge); err != nil {
 			return summary, fmt.Errorf("confirm the bridge state: %w", err)
 		}
 	}
@@ -271,9 +268,14 @@ func (f *follower) synchronizeControl(ctx context.Context) error {
 }
 
 func (f *follower) saveControl(control protocol.BridgeState) error {
+	return f.updateControl(func(protocol.BridgeState) protocol.BridgeState { return control })
+}
+
+// updateControl replaces the recorded bridge state by the result of change, and keeps a permanent denial.
+func (f *follower) updateControl(change func(protocol.BridgeState) protocol.BridgeState) error {
 	return f.store.updateState(func(t *transaction) error {
 		permanent := t.header.getPermanentDenial()
-		control = control.Merge(permanent)
+		control := change(t.header.Control).Merge(permanent)
 		t.header.IsDenialUnconfirmed = control.DeniedEpoch != permanent.DeniedEpoch && len(f.replicas) > 1
 		t.header.ConfirmedDeniedEpoch = permanent.DeniedEpoch
 		holdTime := f.clock.GetTime()

@@ -11,7 +11,7 @@ import (
 )
 
 // A summary has no certificate. This file asks all configured replicas before one replica's summary stops the bridge,
-// ends a pause or causes a credit.
+// or causes a credit.
 
 // majorityTimeout ends the wait for a replica that does not answer.
 const majorityTimeout = 5 * time.Second
@@ -61,23 +61,62 @@ func (f *follower) overruleSummary(ctx context.Context, summary protocol.Summary
 }
 
 // fetchMajorityControl returns the bridge state of a majority of the replicas. If no majority agrees, it returns every
-// reported pause and denial, so lost replicas in arbiter_urls neither end a pause nor block a payment.
+// reported pause and denial.
 func (f *follower) fetchMajorityControl(ctx context.Context) (_ protocol.BridgeState, hasMajority bool) {
 	summary, hasMajority := client.ReadMajorityControl(ctx, f.replicas)
 	return summary.Bridge, hasMajority
 }
 
-// confirmControl returns one replica's control with the pause and the denial of fetchMajorityControl.
-func (f *follower) confirmControl(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
+// voteOnControl returns one replica's control with the pause and the denial of fetchMajorityControl.
+func (f *follower) voteOnControl(
+	ctx context.Context, control protocol.BridgeState,
+) (_ protocol.BridgeState, hasMajority bool) {
 	if (control.Paused && control.DeniedEpoch == 0) || len(f.replicas) <= 1 {
-		return control, nil
+		return control, true
 	}
 	reported, hasMajority := f.fetchMajorityControl(ctx)
 	if hasMajority {
 		control.DeniedEpoch = reported.DeniedEpoch
 	}
 	reported.Open = false
-	return control.Merge(reported), ctx.Err()
+	return control.Merge(reported), hasMajority
+}
+
+// certifyControl returns control with the pause and the denial of a certificate.
+func (f *follower) certifyControl(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
+	certified, err := f.getReader().GetControl(ctx)
+	certified.Open = false
+	return control.Merge(certified), err
+}
+
+// confirmForRecord is voteOnControl, except that it fails instead of ending the recorded pause without a certificate.
+func (f *follower) confirmForRecord(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
+	control, _ = f.voteOnControl(ctx, control)
+	if control.Paused || !f.store.getHeader().Control.Paused || ctx.Err() != nil {
+		return control, ctx.Err()
+	}
+	denial := protocol.BridgeState{DeniedEpoch: control.DeniedEpoch} // It must not wait for the certificate.
+	err := f.updateControl(func(recorded protocol.BridgeState) protocol.BridgeState { return recorded.Merge(denial) })
+	if err != nil {
+		return control, err
+	}
+	return f.certifyControl(ctx, control)
+}
+
+// confirmForCredit is voteOnControl for a credit or the end of a hold. After a recorded pause, or without a majority,
+// its result is paused unless a certificate says otherwise.
+func (f *follower) confirmForCredit(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
+	control, hasMajority := f.voteOnControl(ctx, control)
+	recorded := f.store.getHeader()
+	if control.Paused || (hasMajority && !recorded.Control.Paused && !recorded.ArePayoutsPaused) {
+		return control, ctx.Err()
+	}
+	control, err := f.certifyControl(ctx, control)
+	if err != nil && ctx.Err() == nil {
+		f.logger.Warn("credits wait until the voters confirm that the bridge is not paused", "error", err)
+		control.Paused = true
+	}
+	return control, ctx.Err()
 }
 
 // pollMajority detects a pause or a denial that the record lacks. It has its own poller, because it can wait for lost

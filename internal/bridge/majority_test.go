@@ -92,7 +92,7 @@ func TestReplicaThatNeverReportsAPauseCausesNoPayout(t *testing.T) {
 
 func TestLostReplicasDoNotBlockAResume(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
-		honest, lost := newArbiter(), newArbiter()
+		honest, lost := newCluster(protocol.RuleVersion5)
 		honest.resolveEpoch(t)
 		honest.control.Paused, lost.err = true, client.ErrUnreachable
 		f, _ := startFollower(t, honest, openTestStore(t, vfs.NewMem()), newPolledReplicas(honest, lost, lost)...)
@@ -165,7 +165,7 @@ func TestFaultyReplicaDoesNotExtendADenialToEarlierEpochs(t *testing.T) {
 func TestOtherReplicasThatAreSilentOrFaultyStopNeitherTheHoldNorARelease(t *testing.T) {
 	for _, areSilent := range []bool{false, true} {
 		clocktest.RunTest(t, func(t *testing.T) {
-			honest, faulty := newArbiter(), newArbiter()
+			honest, faulty := newCluster(protocol.RuleVersion5)
 			honest.resolveEpoch(t)
 			faulty.control.Paused, faulty.control.DeniedEpoch = true, 1
 			f := newHoldingFollower(t, honest)
@@ -180,4 +180,55 @@ func TestOtherReplicasThatAreSilentOrFaultyStopNeitherTheHoldNorARelease(t *test
 			requireBalance(t, f.store, withdrawalWei)
 		})
 	}
+}
+
+// forEachLoneReplica runs test with the replicas of a bridge for which only faulty answers, or has a majority of URLs.
+func forEachLoneReplica(t *testing.T, test func(t *testing.T, honest, faulty *fakeArbiter, replicas []replicaClient)) {
+	for name, layout := range map[string]struct {
+		ruleVersion protocol.Uint64
+		nameCount   int
+	}{
+		"one name":              {protocol.RuleVersion5, 1},
+		"two names":             {protocol.RuleVersion5, 2},
+		"before rule version 5": {protocol.RuleVersion4, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
+				honest, faulty := newCluster(layout.ruleVersion)
+				unreachable := newArbiter()
+				unreachable.err = client.ErrUnreachable
+				replicas := newPolledReplicas(unreachable, unreachable, unreachable)
+				for index := range layout.nameCount {
+					replicas[index] = polledReplica{faulty}
+				}
+				test(t, honest, faulty, replicas)
+			})
+		})
+	}
+}
+
+func TestLoneReplicaDoesNotEndAPause(t *testing.T) {
+	forEachLoneReplica(t, func(t *testing.T, honest, faulty *fakeArbiter, replicas []replicaClient) {
+		for _, arbiter := range []*fakeArbiter{honest, faulty} {
+			arbiter.resolveEpoch(t)
+			arbiter.listRelease(newClaim(t, 1, 1).toRelease())
+			arbiter.control.Paused = true
+		}
+		f, _ := startFollower(t, faulty, openTestStore(t, vfs.NewMem()), replicas...)
+		faulty.applyChange(func(a *fakeArbiter) { a.control.Paused = false })
+		advanceClock(4 * majorityTimeout)
+		require.True(t, f.store.getHeader().Control.Paused)
+		requireHeldBalance(t, f)
+	})
+}
+
+func TestDenialDoesNotWaitForTheCertificateOfAResume(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cutOff, replica := newCluster(protocol.RuleVersion5)
+		cutOff.err, replica.control.Paused = client.ErrUnreachable, true
+		f, _ := startFollower(t, replica, openTestStore(t, vfs.NewMem()))
+		replica.applyChange(func(a *fakeArbiter) { a.control.Paused, a.control.DeniedEpoch = false, 1 })
+		advanceClock(pollInterval)
+		require.Equal(t, protocol.BridgeState{Open: true, Paused: true, DeniedEpoch: 1}, f.store.getHeader().Control)
+	})
 }

@@ -74,12 +74,11 @@ func (f *follower) copyReleases(ctx context.Context) error {
 }
 
 func (f *follower) copyPages(ctx context.Context, summary protocol.Summary) error {
-	reader := client.ReleaseReader{Lister: f.arbiter, GetAcceptedRoot: f.waitForRoot}
-	reader.GetConfirmedPage = readFromMajority(f, client.SelectReleasePages(f.arbiter, summary.RuleVersion),
-		func(r replicaClient, ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[Release], error) {
-			return client.SelectReleasePages(r, summary.RuleVersion)(ctx, from, limit)
-		})
-	for releases, err := range reader.ReadPages(ctx, f.store.getHeader().getReplicatedCount()+1, summary) {
+	reader := client.ReleaseReader{
+		GetPage: client.SelectReleasePages(f.arbiter, summary.RuleVersion), GetAcceptedRoot: f.waitForRoot,
+		GetConfirmedPage: f.getReader().GetReleases,
+	}
+	for releases, err := range reader.ReadPages(ctx, f.store.getHeader().getReplicatedCount()+1, summary.ReleaseCount) {
 		if err == nil {
 			err = f.saveReleases(ctx, releases, summary.Bridge)
 		}
@@ -122,7 +121,7 @@ func (f *follower) saveReleases(
 			return err
 		}
 	}
-	control, err := f.confirmControl(ctx, control)
+	control, err := f.confirmForCredit(ctx, control)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/client"
 	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
@@ -32,11 +33,11 @@ func TestRecordIdentifiesItsBridgeAndTheEndOfAFreeze(t *testing.T) {
 func TestBridgeIgnoresAReplacedCluster(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		const restoredVersion = 1 << 50
-		arbiter := newArbiter()
+		arbiter, unreachable := newCluster(protocol.RuleVersion5)
 		arbiter.appendItems(1)
-		arbiter.control.Version = restoredVersion
+		arbiter.control.Version, unreachable.err = restoredVersion, client.ErrUnreachable
 		s := openTestStore(t, vfs.NewMem())
-		f, _ := startFollower(t, arbiter, s)
+		f, _ := startFollower(t, arbiter, s, newPolledReplicas(arbiter, unreachable, unreachable)...)
 		arbiter.applyChange(func(a *fakeArbiter) {
 			a.control.Version = 0
 			a.listPayout(5)

@@ -8,14 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"arbiter/client"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
-
-// maxLinkRequests limits the concurrent requests for checkpoints to one replica.
-const maxLinkRequests = 32
 
 // acceptedRoot is a certified root and the start of its hold.
 type acceptedRoot struct {
@@ -111,7 +107,7 @@ func (f *follower) getRootSource() source[protocol.Root] {
 }
 
 // acceptRoots saves those of the consecutive roots that extend the last recorded one, up to the first without a link.
-func (f *follower) acceptRoots(ctx context.Context, verifier linkVerifier, roots []protocol.Root) error {
+func (f *follower) acceptRoots(ctx context.Context, verifier client.LinkVerifier, roots []protocol.Root) error {
 	parent := protocol.Root{ClaimID: f.domain.GenesisHash}
 	last, err := readValue[protocol.Root](f.store, tableRoots.makeNumberKey(f.store.getHeader().Epoch))
 	if err != nil {
@@ -120,23 +116,7 @@ func (f *follower) acceptRoots(ctx context.Context, verifier linkVerifier, roots
 	if last != nil {
 		parent = *last
 	}
-	checkpoints := make([][]protocol.Hash, len(roots))
-	var requests errgroup.Group
-	requests.SetLimit(maxLinkRequests)
-	for index, root := range roots {
-		if root.Epoch != parent.Epoch+1 {
-			continue
-		}
-		parentID := parent.ClaimID
-		parent = root
-		if !f.isLinkTrusted(root.Epoch) {
-			requests.Go(func() (err error) {
-				checkpoints[index], err = verifier.VerifyLink(ctx, parentID, root)
-				return err
-			})
-		}
-	}
-	linkError := requests.Wait()
+	checkpoints, linkError := client.VerifyLinks(ctx, verifier, parent, roots, f.isLinkTrusted)
 	return cmp.Or(f.saveRoots(roots, checkpoints), linkError)
 }
 

@@ -72,6 +72,7 @@ func createHistory(t *testing.T, chain *nodetest.Chain, challenge protocol.Hash)
 		"subscribe":       subscription,
 		"unsubscribe":     {"0x0"},
 
+		"certifyStatement":     {protocol.DescribeDeposits(1<<20, nil), chain.Replica.GetSigners()},
 		"getPayoutCertificate": {"0x1"},
 	}
 }

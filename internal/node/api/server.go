@@ -42,6 +42,9 @@ type Replica interface {
 	admission.Replica
 	Watch() (protocol.Summary, <-chan struct{})
 	Certify(ctx context.Context, roots []protocol.Root) error
+	CertifyStatement(
+		ctx context.Context, statement protocol.Statement, signers []protocol.Address,
+	) ([]protocol.Signature, error)
 	IsCertificateComplete(root protocol.Root) bool
 	GetSigners() []protocol.Address
 	CheckReady() error

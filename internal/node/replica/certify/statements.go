@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -87,6 +88,18 @@ func (s *Statements) checkStatement(ctx context.Context, topic string, payload [
 func (s *Statements) Collect(
 	ctx context.Context, members *membership.Record, topic string, payload []byte,
 ) ([]protocol.Signature, error) {
+	var signers []protocol.Address
+	for _, id := range members.VoterIDs {
+		signers = append(signers, members.FindMember(id).Signer)
+	}
+	return s.CollectFrom(ctx, members, signers, topic, payload)
+}
+
+// CollectFrom is Collect for a majority of signers. It asks only the voters among them, so it also serves a verifier
+// that has pinned an earlier set.
+func (s *Statements) CollectFrom(
+	ctx context.Context, members *membership.Record, signers []protocol.Address, topic string, payload []byte,
+) ([]protocol.Signature, error) {
 	digest, err := s.checkStatement(ctx, topic, payload)
 	if err != nil {
 		return nil, err
@@ -98,9 +111,14 @@ func (s *Statements) Collect(
 		err       error
 	}
 	answers := make(chan answer, len(members.VoterIDs))
+	requestCount := 0
 	for _, id := range members.VoterIDs {
+		voter := members.FindMember(id)
+		if !slices.Contains(signers, voter.Signer) {
+			continue
+		}
+		requestCount++
 		go func() {
-			voter := members.FindMember(id)
 			signature, err := s.RequestSignature(ctx, voter.Name, topic, payload)
 			if err == nil {
 				err = checkSignedBy(voter.Signer, digest, signature)
@@ -113,19 +131,19 @@ func (s *Statements) Collect(
 	}
 	var signatures []protocol.Signature
 	var refusals error
-	for range members.VoterIDs {
+	for range requestCount {
 		next := <-answers
 		if next.err != nil {
 			refusals = errors.Join(refusals, next.err)
 			continue
 		}
 		signatures = append(signatures, next.signature)
-		if len(signatures) == members.GetMajority() {
+		if len(signatures) == protocol.Majority(len(signers)) {
 			return signatures, nil
 		}
 	}
 	return nil, protocol.Errorf(protocol.ReasonNoQuorum, "%d of %d voters signed the %s statement: %v",
-		len(signatures), len(members.VoterIDs), topic, refusals)
+		len(signatures), len(signers), topic, refusals)
 }
 
 func checkSignedBy(expected protocol.Address, digest protocol.Hash, signature protocol.Signature) error {

@@ -24,9 +24,11 @@ func TestListsOfOneFaultyReplicaNeitherStopTheBridgeNorAreRecorded(t *testing.T)
 		"changed signature":     func(a *fakeArbiter) { a.deposits[1].Signature[0]++ },
 		"omitted new deposit":   func(a *fakeArbiter) { a.deposits = a.deposits[:1] },
 	} {
-		t.Run(name, func(t *testing.T) {
+		for _, ruleVersion := range []protocol.Uint64{protocol.RuleVersion4, protocol.RuleVersion5} {
 			clocktest.RunTest(t, func(t *testing.T) {
-				honest, faulty, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
+				t.Logf("%s under rule version %d", name, ruleVersion)
+				honest, faulty := newCluster(ruleVersion)
+				s := openTestStore(t, vfs.NewMem())
 				honest.appendItems(1)
 				faulty.appendItems(1)
 				f, _ := startFollower(t, faulty, s, newPolledReplicas(faulty, honest, honest)...)
@@ -42,26 +44,32 @@ func TestListsOfOneFaultyReplicaNeitherStopTheBridgeNorAreRecorded(t *testing.T)
 				require.EqualValues(t, 2, s.getHeader().DepositCount)
 				requireBalance(t, s, 3+15)
 			})
-		})
+		}
 	}
 }
 
-func TestListsNeedAllAnswersToAgreeWithoutAMajority(t *testing.T) {
-	clocktest.RunTest(t, func(t *testing.T) {
-		honest, other, lost, s := newArbiter(), newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
+func TestPayoutOfALoneReplicaIsNotRecorded(t *testing.T) {
+	forEachLoneReplica(t, func(t *testing.T, honest, faulty *fakeArbiter, replicas []replicaClient) {
 		honest.appendItems(1)
-		other.appendItems(1)
-		other.payouts[0].Amount, lost.err = protocol.NewAmount(1), client.ErrUnreachable
-		f, _ := startFollower(t, other, s, newPolledReplicas(honest, other, lost)...)
-		advanceClock(3 * majorityTimeout)
-		require.ErrorContains(t, f.checkReadiness(), "no majority decides")
-		requireBalance(t, s, 0)
+		faulty.appendItems(1)
+		faulty.payouts[0].Amount = protocol.NewAmount(10)
+		f, _ := startFollower(t, faulty, openTestStore(t, vfs.NewMem()), replicas...)
+		advanceClock(4 * majorityTimeout)
+		require.Error(t, f.checkReadiness())
+		require.Zero(t, f.store.getHeader().PayoutCount)
+		requireBalance(t, f.store, 0)
+	})
+}
 
-		other.applyChange(func(a *fakeArbiter) { a.payouts[0] = honest.payouts[0] })
-		honest.applyChange(func(a *fakeArbiter) { a.err = client.ErrUnreachable })
-		advanceClock(3 * majorityTimeout)
+func TestLostReplicasBlockNoCertifiedPayout(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		honest, lost := newCluster(protocol.RuleVersion5)
+		honest.appendItems(1)
+		lost.err = client.ErrUnreachable
+		f, _ := startFollower(t, honest, openTestStore(t, vfs.NewMem()), newPolledReplicas(lost, lost, honest)...)
+		advanceClock(time.Second)
 		require.NoError(t, f.checkReadiness())
-		requireBalance(t, s, 3)
+		requireBalance(t, f.store, 3)
 	})
 }
 
