@@ -208,6 +208,7 @@ func TestLongListOfReleasesIsCopiedAndRestored(t *testing.T) {
 	c.copyToEmptyBridge()
 	c.logUsage()
 
+	c.runMeasured("audit", "--network", c.Directory, "--no-rollup", "--timeout", "1h")
 	expected := c.getSummary()
 	lastRelease, err := c.Client.GetRelease(ctx, getSyntheticWithdrawal(c.withdrawalCount-1).Hash())
 	require.NoError(t, err)
@@ -228,4 +229,16 @@ func TestLongListOfReleasesIsCopiedAndRestored(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, lastRelease, restored)
 	}
+	c.importIntoSuccessor()
+}
+
+// importIntoSuccessor imports the stopped bridge's record into its own deployment, and everything into a successor.
+func (c *syntheticChain) importIntoSuccessor() {
+	bridgeFlags := []string{"bridge", "import", "--from-bridge", c.process.GetConfigPath()}
+	c.runMeasured(c.appendGuardianFlags(bridgeFlags...)...)
+	runArbiter(c.t, c.appendGuardianFlags("bridge", "deny", "--all")...)
+	next := c.createSuccessor(c.resolved, c.GetProcesses(deployment.Rollup)[0].GetConfigPath())
+	require.NoError(c.t, next.Start(c.ctx, deployment.Node))
+	c.runMeasured(next.appendGuardianFlags(append(bridgeFlags, "--from-network", c.Directory)...)...)
+	require.Equal(c.t, c.withdrawalCount, uint64(next.getSummary().ReleaseCount))
 }

@@ -146,13 +146,20 @@ func TestImportDoesNotMigrateTheDirectoryOfAnEarlierDeploymentsBridge(t *testing
 	lock, err := datadir.Open(dataDir, version1Pin)
 	require.NoError(t, err)
 	writeVersion1Record(t, filepath.Join(dataDir, storeDirectoryName), vfs.Default)
-	_, err = readStoppedRecords(domain, []string{dataDir})
-	require.ErrorIs(t, err, datadir.ErrLocked)
+	var credited []protocol.Hash
+	listCredited := func(records stoppedRecords) error {
+		return records.visitRemaining(func(page []Release) error {
+			for _, release := range page {
+				credited = append(credited, release.WithdrawalHash)
+			}
+			return nil
+		})
+	}
+	require.ErrorIs(t, withStoppedRecords(domain, []string{dataDir}, listCredited), datadir.ErrLocked)
 	require.NoError(t, lock.Close())
 
-	records, err := readStoppedRecords(domain, []string{dataDir})
-	require.NoError(t, err)
-	require.Contains(t, records.credited, newClaim(t, 1, 1).Withdrawal.Hash())
+	require.NoError(t, withStoppedRecords(domain, []string{dataDir}, listCredited))
+	require.Contains(t, credited, newClaim(t, 1, 1).Withdrawal.Hash())
 	lock, err = datadir.Open(dataDir, version1Pin)
 	require.NoError(t, err)
 	require.NoError(t, lock.Close())

@@ -6,7 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
+	"io"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -83,10 +84,7 @@ func newIncompleteListError(domain *protocol.Domain) error {
 // checkRecordIsComplete returns nil if an import may open the list of target with a record of the source deployment.
 // Only a bridge of rule version 1 has paid withdrawals while its arbiter's list was closed.
 func checkRecordIsComplete(recorded header, releases []Release, source, target *protocol.Domain) error {
-	// A restore from before the first import closes the list of a deployment whose bridges have paid since.
-	isOwnPayment := func(release Release) bool {
-		return !release.Imported && (release.Proof == nil || source.GenesisHash == target.GenesisHash)
-	}
+	isOwn := func(release Release) bool { return isOwnPayment(release, source, target) }
 	switch {
 	case recorded.ReleaseCount < recorded.Replaced.ReleaseCount:
 		return fmt.Errorf("the record has lost %d releases through damage: use another bridge's, or --from-file",
@@ -95,7 +93,7 @@ func checkRecordIsComplete(recorded header, releases []Release, source, target *
 		return errPaidByPortal
 	case recorded.Control.Open && source.GenesisHash != target.GenesisHash:
 		return errLaterReleases
-	case recorded.Control.Open, slices.ContainsFunc(releases, isOwnPayment):
+	case recorded.Control.Open, slices.ContainsFunc(releases, isOwn):
 		return nil
 	case source.RuleVersion >= protocol.RuleVersion2:
 		return newIncompleteListError(source)
@@ -103,6 +101,12 @@ func checkRecordIsComplete(recorded header, releases []Release, source, target *
 		return errors.New("the bridge has recorded no release: use the bridge that has paid them, or --none")
 	}
 	return nil
+}
+
+// isOwnPayment also holds for a release with a proof in the same deployment: a restore from before the first import
+// closes the list of a deployment whose bridges have paid since.
+func isOwnPayment(release Release, source, target *protocol.Domain) bool {
+	return !release.Imported && (release.Proof == nil || source.GenesisHash == target.GenesisHash)
 }
 
 var errPaidByPortal = errors.New("the earlier deployment pays through a portal, so its list lacks the paid " +
@@ -134,43 +138,19 @@ func NewBridgeSource(settings Config) ReleaseSource {
 		if err := errors.Join(checkSameChain(domain, target), checkStoreExists(dataDir)); err != nil {
 			return err
 		}
-		var releases []Release
-		err = withStore(dataDir, domain.GenesisHash, &pebble.Options{}, func(s *store) error {
-			return s.viewState(func(reader pebble.Reader) (err error) {
-				releases, err = listSpentReleases(reader, s.getHeader())
-				return cmp.Or(err, checkRecordIsComplete(s.getHeader(), releases, domain, target))
-			})
-		})
-		if err != nil {
-			return err
-		}
-		slices.SortFunc(releases, func(first, second Release) int { return cmp.Compare(first.Number, second.Number) })
-		if domain.GenesisHash != target.GenesisHash {
-			if hasOpenList(ctx, settings, domain) {
+		return withStore(dataDir, domain.GenesisHash, &pebble.Options{}, func(s *store) error {
+			if err := checkStoreIsComplete(s, domain, target); err != nil {
+				return err
+			} else if domain.GenesisHash == target.GenesisHash {
+				return visitSpentReleases(s.db, s.getHeader(), visit)
+			} else if hasOpenList(ctx, settings, domain) {
 				return errLaterReleases
 			}
-			releases = removeProofs(releases)
-		}
-		return visit(releases)
+			return visitSpentReleases(s.db, s.getHeader(), func(page []Release) error {
+				return visit(removeProofs(page))
+			})
+		})
 	}
-}
-
-// listSpentReleases returns the recorded releases with their proofs, except the unpaid ones.
-func listSpentReleases(reader pebble.Reader, recorded header) ([]Release, error) {
-	var replicated []Release
-	replicatedError := visitReplicated(reader, recorded.getReplicatedCount(), func(release Release) bool {
-		replicated = append(replicated, release)
-		return true
-	})
-	unreplicated, unreplicatedError := scanTable[Release](reader, tableUnreplicated.makeKey(), math.MaxInt)
-	unpaid, unpaidError := scanTable[Release](reader, tableUnpaid.makeKey(), math.MaxInt)
-	unpaidHashes := map[protocol.Hash]bool{}
-	for _, release := range unpaid {
-		unpaidHashes[release.WithdrawalHash] = true
-	}
-	isUnpaid := func(release Release) bool { return unpaidHashes[release.WithdrawalHash] }
-	spent := slices.DeleteFunc(slices.Concat(replicated, unreplicated), isUnpaid)
-	return spent, cmp.Or(replicatedError, unreplicatedError, unpaidError)
 }
 
 // removeProofs modifies releases so that their import only marks them as spent. With a proof, they would be paid.
@@ -184,21 +164,46 @@ func removeProofs(releases []Release) []Release {
 // NewFileSource returns the releases in a JSON array of objects with withdrawalHash, target and value.
 func NewFileSource(path string) ReleaseSource {
 	return func(_ context.Context, _ *protocol.Domain, visit func([]Release) error) error {
-		text, err := config.ReadText(path)
-		if err != nil {
+		// An invalid file must mark nothing as spent, so the first pass only checks it.
+		if err := visitReleaseFile(path, func([]Release) error { return nil }); err != nil {
 			return err
 		}
-		var releases []Release
-		if err := json.Unmarshal(text, &releases); err != nil || releases == nil {
-			return errors.Join(fmt.Errorf("%s is not a JSON array of releases", path), err)
-		}
-		for index, release := range releases {
-			if release.WithdrawalHash == (protocol.Hash{}) {
-				return fmt.Errorf("%s: the release at index %d has no withdrawalHash", path, index)
-			}
-		}
-		return visit(removeProofs(releases))
+		return visitReleaseFile(path, visit)
 	}
+}
+
+func visitReleaseFile(path string, visit func([]Release) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := json.NewDecoder(config.NewTextReader(file))
+	errSyntax := fmt.Errorf("%s is not a JSON array of releases", path)
+	if token, err := decoder.Token(); token != json.Delim('[') {
+		return errors.Join(errSyntax, err)
+	}
+	var page []Release
+	for index := 0; decoder.More(); index++ {
+		var release Release
+		if err := decoder.Decode(&release); err != nil {
+			return errors.Join(errSyntax, err)
+		} else if release.WithdrawalHash == (protocol.Hash{}) {
+			return fmt.Errorf("%s: the release at index %d has no withdrawalHash", path, index)
+		}
+		if page = append(page, release); len(page) == protocol.MaxBatchReleaseCount {
+			if err := visit(removeProofs(page)); err != nil {
+				return err
+			}
+			page = nil
+		}
+	}
+	if token, err := decoder.Token(); token != json.Delim(']') {
+		return errors.Join(errSyntax, err)
+	} else if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.Join(errSyntax, err)
+	}
+	return visit(removeProofs(page))
 }
 
 // VisitNoReleases is the ReleaseSource of a chain that has released no withdrawal.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"arbiter/internal/platform/config"
@@ -49,15 +48,13 @@ func NewDeploymentSource(previous previousArbiter, network config.Network, dataD
 		if err := checkSameChain(domain, target); err != nil {
 			return err
 		}
-		records, err := readStoppedRecords(domain, dataDirs)
-		if err != nil {
-			return err
-		}
-		payers, err := fetchPayers(ctx, previous, summary, network.GetBridgeURLs(), records)
-		if err != nil {
-			return err
-		}
-		return payers.visitSpent(ctx, previous, records, visit)
+		return withStoppedRecords(domain, dataDirs, func(records stoppedRecords) error {
+			payers, err := fetchPayers(ctx, previous, summary, network.GetBridgeURLs(), records)
+			if err != nil {
+				return err
+			}
+			return payers.visitSpent(ctx, previous, records, visit)
+		})
 	}
 }
 
@@ -114,22 +111,20 @@ func (p *previousPayers) visitSpent(
 ) error {
 	err := newReleaseSource(previous, p.ruleVersion).visitPages(ctx, 1, p.releaseCount, func(releases []Release) error {
 		p.readCertificates(ctx, previous, releases)
-		credited, others := records.removeListed(releases)
+		credited, others, err := records.removeListed(releases)
+		if err != nil {
+			return err
+		}
 		spent, err := p.selectSpent(others)
 		if err != nil {
 			return err
 		}
 		return visit(removeProofs(append(credited, spent...)))
 	})
-	if err == nil {
-		err = visit(slices.Collect(maps.Values(records.credited)))
+	if err != nil {
+		return err
 	}
-	if err == nil && len(records.uncredited) > 0 {
-		return fmt.Errorf("a stopped bridge has not credited the withdrawals %v, which its arbiter lacks: add "+
-			"--from-bridge for the bridge that has paid them, or list the paid ones among them for --from-file",
-			slices.Collect(maps.Keys(records.uncredited)))
-	}
-	return err
+	return records.visitRemaining(visit)
 }
 
 // checkNothingHeld returns an error if a bridge holds a release, and none is known to have credited it.

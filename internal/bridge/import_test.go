@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,7 +35,12 @@ func TestImportOpensAnAnchoredDeploymentOnlyAfterAValidSource(t *testing.T) {
 		_, err := ImportReleases(t.Context(), chain.Client, guardian, NewFileSource(path))
 		return err
 	}
-	for _, text := range []string{"", "null", "{}", `[{"hash": "0x1"}]`, `[{"withdrawalHash": "0x1"}]`} {
+	item := fmt.Sprintf(`{"withdrawalHash": %q}`, protocol.Hash{9}.Hex())
+	longText := "[" + strings.Repeat(item+",", protocol.MaxBatchReleaseCount) + item + "]"
+	for _, text := range []string{
+		"", "null", "{}", `[{"hash": "0x1"}]`, `[{"withdrawalHash": "0x1"}]`,
+		"[", "[] []", longText[:len(longText)-1],
+	} {
 		require.ErrorContains(t, importText(text), "releases.json", text)
 	}
 

@@ -1,13 +1,9 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"arbiter/protocol"
 )
@@ -63,91 +59,3 @@ func checkNothingUnlisted(
 }
 
 func (t Totals) getSpentCount() protocol.Uint64 { return t.ReleaseCount - t.UnpaidCount }
-
-// stoppedRecords is the union of the records of an earlier deployment's stopped bridges.
-type stoppedRecords struct {
-	// credited has the releases that one of them has credited or imported, and uncredited the other spent ones.
-	credited, uncredited map[protocol.Hash]Release
-	// headers has the header of each data directory.
-	headers map[string]header
-}
-
-func readStoppedRecords(domain *protocol.Domain, dataDirs []string) (stoppedRecords, error) {
-	records := stoppedRecords{
-		credited: map[protocol.Hash]Release{}, uncredited: map[protocol.Hash]Release{},
-		headers: map[string]header{},
-	}
-	for _, dataDir := range dataDirs {
-		if err := checkStoreExists(dataDir); err != nil {
-			return records, err
-		}
-		err := withStoreCopy(dataDir, domain.GenesisHash, func(s *store) error {
-			records.headers[dataDir] = s.getHeader()
-			return s.viewState(func(reader pebble.Reader) error {
-				releases, err := listSpentReleases(reader, s.getHeader())
-				return cmp.Or(err, checkRecordIsComplete(s.getHeader(), releases, domain, domain),
-					records.addReleases(reader, removeProofs(releases)))
-			})
-		})
-		if err != nil {
-			return records, fmt.Errorf("read the bridge record in %s: %w", dataDir, err)
-		}
-	}
-	for hash := range records.credited {
-		delete(records.uncredited, hash)
-	}
-	return records, nil
-}
-
-func (r stoppedRecords) addReleases(reader pebble.Reader, releases []Release) error {
-	for _, release := range releases {
-		hash := release.WithdrawalHash
-		isHeld, heldError := decodeValue(reader, makeHeldTargetKey(release), new(protocol.Address))
-		isUnproven, unprovenError := decodeValue(reader, makeUncreditedKey(hash), new(protocol.Hash))
-		if err := cmp.Or(heldError, unprovenError); err != nil {
-			return err
-		}
-		if isHeld || isUnproven {
-			r.uncredited[hash] = release
-		} else {
-			r.credited[hash] = release
-		}
-	}
-	return nil
-}
-
-// countDistinctBridges returns a lower bound of the number of bridges that have one of the records or of statuses.
-// A record counts only if its key is in listedKeys, or if it is from a release that recorded none. Such a record can
-// belong to any bridge that answers, so it counts only together with other records.
-func (r stoppedRecords) countDistinctBridges(statuses []*Status, listedKeys []protocol.Address) int {
-	var addresses []protocol.Address
-	anonymousCount := 0
-	for _, recorded := range r.headers {
-		if slices.Contains(listedKeys, recorded.Signer) {
-			addresses = protocol.AppendMissing(addresses, recorded.Signer)
-		} else if recorded.Signer == (protocol.Address{}) && !recorded.RequiresSigner {
-			anonymousCount++
-		}
-	}
-	recordCount := len(addresses) + anonymousCount
-	for _, status := range statuses {
-		if status.Address != (protocol.Address{}) {
-			addresses = protocol.AppendMissing(addresses, status.Address)
-		}
-	}
-	return max(recordCount, len(addresses))
-}
-
-// removeListed deletes listed from the records, and splits it by whether one of them has credited the release.
-func (r stoppedRecords) removeListed(listed []Release) (credited, others []Release) {
-	for _, release := range listed {
-		if _, isCredited := r.credited[release.WithdrawalHash]; isCredited {
-			credited = append(credited, release)
-		} else {
-			others = append(others, release)
-		}
-		delete(r.credited, release.WithdrawalHash)
-		delete(r.uncredited, release.WithdrawalHash)
-	}
-	return credited, others
-}

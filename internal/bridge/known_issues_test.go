@@ -182,7 +182,11 @@ func TestPeerClearsADeniedRootThatResolvesAgainAfterTheRestoresPause(t *testing.
 func TestTwoCopiesOfARecordOfAnEarlierReleaseCountOnce(t *testing.T) {
 	dataDir, copyDirectory := createStoppedRecord(t, protocol.Address{}, 0, 1), t.TempDir()
 	require.NoError(t, copyDataDirectory(dataDir, copyDirectory))
-	records, err := readStoppedRecords(newTestDomain(), []string{dataDir, copyDirectory})
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, records.countDistinctBridges(nil, nil) == 2, "one record counts for two bridges")
+	var bridgeCount int
+	require.NoError(t, withStoppedRecords(newTestDomain(), []string{dataDir, copyDirectory},
+		func(records stoppedRecords) error {
+			bridgeCount = records.countDistinctBridges(nil, nil)
+			return nil
+		}))
+	knownissue.ExpectFailure(t, bridgeCount == 2, "one record counts for two bridges")
 }

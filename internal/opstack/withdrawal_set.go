@@ -171,11 +171,22 @@ func (s *WithdrawalSet) visitPages(
 		if err := visit(page.withdrawals); err != nil {
 			return err
 		}
+		if page.lastBlock < lastBlock {
+			s.preferNextNode()
+		}
 		count := protocol.Uint64(len(page.withdrawals))
 		blockCount = (page.lastBlock - from.Block) * expectedLogCount / max(count, expectedLogCount/2)
 		*from = WithdrawalCursor{Block: page.lastBlock, Count: from.Count + count}
 	}
 	return nil
+}
+
+// preferNextNode follows a page that is shorter than requested. A faulty node could otherwise stay preferred while it
+// serves one block at a time, each just before another node would be asked.
+func (s *WithdrawalSet) preferNextNode() {
+	if nodes := s.client.nodes; nodes[int(s.preferredIndex.Add(1))%len(nodes)] == s.suspect {
+		s.preferredIndex.Add(1)
+	}
 }
 
 // recordFailure makes the next set begin with another node, because any page of logs can be the cause.

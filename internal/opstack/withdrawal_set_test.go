@@ -3,6 +3,7 @@ package opstack_test
 import (
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,4 +103,25 @@ func TestFaultyNodeThatAnswersFirstDoesNotFailEverySet(t *testing.T) {
 	}
 	require.NoError(t, err)
 	require.Len(t, listed, 3)
+}
+
+func TestNodeThatServesOneBlockAtATimeDoesNotServeTheWholeEpoch(t *testing.T) {
+	const blockCount = 300
+	chain := opstacktest.NewChain()
+	var root protocol.Hash
+	for range blockCount {
+		root = chain.AppendBlock(1, protocol.Address{1}, protocol.NewAmount(7))
+	}
+	for _, honestLimit := range []uint64{0, 100} {
+		var pageCount atomic.Int64
+		faulty := opstacktest.Node{Chain: chain, MaxLogBlockCount: 1, ChangeLogs: func(logs []*types.Log) []*types.Log {
+			pageCount.Add(1)
+			return logs
+		}}
+		client := connectToChain(t, faulty, opstacktest.Node{Chain: chain, MaxLogBlockCount: honestLimit})
+		listed, _, err := client.ListWithdrawals(t.Context(), opstack.WithdrawalCursor{}, blockCount, root)
+		require.NoError(t, err)
+		require.Len(t, listed, blockCount)
+		require.Less(t, pageCount.Load(), int64(blockCount/10))
+	}
 }

@@ -56,6 +56,8 @@ type Node struct {
 	ChangeLogs func([]*types.Log) []*types.Log
 	// CheckLogRequest, if set, can fail each call of eth_getLogs.
 	CheckLogRequest func() error
+	// MaxLogBlockCount, if set, is the longest range that eth_getLogs serves.
+	MaxLogBlockCount uint64
 	// FirstStateBlock is the first block whose state is not pruned.
 	FirstStateBlock protocol.Uint64
 }
@@ -80,6 +82,9 @@ func (a ethAPI) GetLogs(filter struct{ FromBlock, ToBlock hexutil.Uint64 }) (log
 		if err := check(); err != nil {
 			return nil, err
 		}
+	}
+	if limit := a.node.MaxLogBlockCount; limit > 0 && uint64(filter.ToBlock-filter.FromBlock) >= limit {
+		return nil, errors.New("the range exceeds the limit")
 	}
 	a.node.Chain.mutex.Lock()
 	defer a.node.Chain.mutex.Unlock()

@@ -1,7 +1,9 @@
 package config
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"unicode"
@@ -18,8 +20,12 @@ func ReadText(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, _, err := transform.Bytes(textunicode.BOMOverride(transform.Nop), data)
-	return text, err
+	return io.ReadAll(NewTextReader(bytes.NewReader(data)))
+}
+
+// NewTextReader is ReadText for a stream.
+func NewTextReader(source io.Reader) io.Reader {
+	return transform.NewReader(source, textunicode.BOMOverride(transform.Nop))
 }
 
 // ReadHashes reads a list of 32-byte hex values that whitespace or commas separate. A JSON array is such a list.
