@@ -76,6 +76,21 @@ func (r PayerReader[R]) GetReleases(
 	return page, err
 }
 
+// ReadPaymentControl returns the bridge state under which a payer may pay or end a hold now. That is the state of a
+// majority, if isMajority is set, and otherwise has every pause and denial that a replica reports. An unpaused state
+// also needs a certificate if wasPaused is set, or if there is no majority. With an error, the state is paused.
+func (r PayerReader[R]) ReadPaymentControl(
+	ctx context.Context, wasPaused bool,
+) (control protocol.BridgeState, isMajority bool, err error) {
+	summary, isMajority := ReadMajorityControl(ctx, r.Replicas)
+	if summary.Bridge.Paused || (isMajority && !wasPaused) {
+		return summary.Bridge, isMajority, nil
+	}
+	certified, err := r.GetControl(ctx)
+	certified.Paused = certified.Paused || err != nil
+	return summary.Bridge.Merge(certified), isMajority, err
+}
+
 // GetControl returns the current bridge state. Only the end of a pause may wait for it: a payer takes a pause or a
 // denial from ReadMajorityControl.
 func (r PayerReader[R]) GetControl(ctx context.Context) (protocol.BridgeState, error) {

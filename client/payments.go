@@ -78,11 +78,11 @@ type Payment struct {
 var ErrFork = errors.New("the arbiter's roots differ from the accepted ones")
 
 // StreamPayments yields each release after cursor once it may be paid: a root that the pinned signers have certified
-// and that extends the earlier ones proves it, that root has passed hold before any denial of it, and a majority of the
-// endpoints has reported no pause within the last second. The hold runs only while each payment takes under 2 s.
+// and that extends the earlier ones proves it, that root has passed hold before any denial of it, and the bridge was
+// confirmed to be unpaused within the last second. The hold runs only while each payment takes under 2 s.
 //
 // A release can be yielded again after a restart or a restore, so pay with its WithdrawalHash as the idempotency key.
-// The list is that of a majority, so a minority of the endpoints can neither hide a release nor end the stream.
+// The voters certify the list, so a minority of the endpoints can neither hide a release nor end the stream.
 // The stream waits out outages. It ends after it yields an error: when ctx ends, with ErrFork, or for invalid data.
 func (c *Client) StreamPayments(
 	ctx context.Context, hold time.Duration, cursor PaymentCursor,
@@ -123,7 +123,7 @@ type paymentStream struct {
 	hold     time.Duration
 
 	clock HoldClock
-	// control is the last one of a majority, which was requested at controlTime.
+	// control is the last result of ReadPaymentControl, which was requested at controlTime.
 	control     protocol.BridgeState
 	controlTime time.Time
 	// resolvedEpoch is the last one on which a majority has agreed.
@@ -165,35 +165,25 @@ func sleepFor(ctx context.Context, duration time.Duration) error {
 	}
 }
 
-// waitUntilUnpaused returns once a majority has recently reported no pause. It accepts roots and ends holds meanwhile.
+// waitUntilUnpaused returns once the state has recently been unpaused. It accepts roots and ends holds meanwhile.
 func (s *paymentStream) waitUntilUnpaused(ctx context.Context) error {
 	for {
 		if err := s.acceptRoots(ctx); err != nil {
 			return err
 		}
 		requestTime, holdTime := time.Now(), s.clock.GetTime()
-		if control, err := s.readControl(ctx); err == nil {
-			s.control, s.controlTime = control, requestTime
-			s.clock.RenewLease(control.Paused)
-			if !control.Paused {
-				s.endHolds(holdTime)
-				return nil
-			}
+		// After an error the state is paused, so the stream waits out the outage.
+		s.control, _, _ = s.reader.ReadPaymentControl(ctx, s.control.Paused)
+		s.controlTime = requestTime
+		s.clock.RenewLease(s.control.Paused)
+		if !s.control.Paused {
+			s.endHolds(holdTime)
+			return nil
 		}
 		if err := sleepFor(ctx, paymentPollInterval); err != nil {
 			return err
 		}
 	}
-}
-
-// readControl returns a majority's bridge state. The end of a pause needs a certificate, and so does an unpaused state
-// without a majority.
-func (s *paymentStream) readControl(ctx context.Context) (protocol.BridgeState, error) {
-	summary, hasMajority := ReadMajorityControl(ctx, s.reader.Replicas)
-	if summary.Bridge.Paused || (hasMajority && !s.control.Paused) {
-		return summary.Bridge, nil
-	}
-	return s.reader.GetControl(ctx)
 }
 
 // endHolds clears the roots whose hold had ended at the reading holdTime, which precedes controlTime.

@@ -42,9 +42,10 @@ for all nodes was rejected: it lets a faulty first node be that much slower. Tes
 - **finalizer-fees.** `min_value` costs an attacker nothing, because the value returns. A target that uses 3,000,000 gas and succeeds
   costs 0.03 ETH at the default fee cap, so about 33 such withdrawals use up a day's default limit.
 - **slow-logs.** The preferred rollup node can refuse every range of more than one block, and answer each block just before the hedge.
-  That makes an epoch of 3,600 blocks take an hour or more.
-- A portal pays again what a bridge has paid before the deployment changed to it. That was so before, but it now concerns every
-  withdrawal. The manual says it.
+  That makes an epoch of 3,600 blocks take an hour or more. Fixed later: a node that returns a shorter range than requested loses
+  the preference. In the test, such a node served all 300 pages before. The preference skips the suspect of a failed attempt, so with
+  only two nodes a faulty one that has also made the other the suspect can still do this.
+- A portal pays again what a bridge has paid before the deployment changed to it. Fixed later: see [single-payer.md](single-payer.md).
 
 ## Attempts that found nothing
 

@@ -38,8 +38,18 @@ A node could hide a withdrawal behind one that is already spent, if an import ha
 same nonce. The first version skipped every spent hash without a proof. It now skips only proven releases, and
 `TestSuccessorPaysEarlierWithdrawalsUnlessTheyAreImported` has such a node.
 
-The reference bridge shares `ReleaseReader`, `HoldClock` and `ReadMajorityControl` with `client.StreamPayments`, but does not call
-that stream. It must also record the releases that may not be paid, for a restore, and commit its holds with its balances.
+The reference bridge and `client.StreamPayments` make every check with the same code in `client`: `VerifyLinks` for the roots,
+`ReleaseReader` and `PayerReader` for the list, `HoldClock` for the hold, and `ReadPaymentControl` for the pause and the denial. Each
+has only its own storage. The bridge does not call the stream itself. Crediting from the stream beside the record was considered,
+and not built:
+
+- The record needs every release for a restore, also those that may not be paid. So the bridge would read and verify the list twice,
+  in a mass exit that already takes 12 of its 20 s.
+- The stream starts the hold of an uncleared root again at each restart. The bridge commits its holds with its balances.
+- The stream has no trusted history, peers or successor, with which the bridge pays after a restore or a denial.
+
+An audit had a map of all withdrawal hashes, and an import every release of a record. See
+[bounded-import.md](bounded-import.md).
 
 ## Where the time goes
 

@@ -55,7 +55,7 @@ The bridge reads with the same code and no timeout. It still begins an epoch's s
 - What the portal has paid costs no transaction: `TestEarlyFirstBlockPaysOnlyWhatThePortalHasNotPaid`.
 - By reading, if the nodes lack the logs, the listing can fail until the key is raised. The error now names it.
 - With a custodian, the portal pays again what a bridge has paid. The finalizer has no connection to the arbiter, which alone knows that,
-  and the user can have the portal do the same. That is the known issue finalizer-first-block.
+  and the user can have the portal do the same. That was the known issue finalizer-first-block: see [single-payer.md](single-payer.md).
 
 ## `daily_fee_limit`
 

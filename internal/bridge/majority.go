@@ -67,31 +67,23 @@ func (f *follower) fetchMajorityControl(ctx context.Context) (_ protocol.BridgeS
 	return summary.Bridge, hasMajority
 }
 
-// voteOnControl returns one replica's control with the pause and the denial of fetchMajorityControl.
-func (f *follower) voteOnControl(
-	ctx context.Context, control protocol.BridgeState,
-) (_ protocol.BridgeState, hasMajority bool) {
-	if (control.Paused && control.DeniedEpoch == 0) || len(f.replicas) <= 1 {
-		return control, true
-	}
-	reported, hasMajority := f.fetchMajorityControl(ctx)
-	if hasMajority {
+// mergeReported adds the pause and the denial that all replicas were asked for to one replica's control. A majority
+// overrules that replica's denial.
+func mergeReported(control, reported protocol.BridgeState, isMajority bool) protocol.BridgeState {
+	if isMajority {
 		control.DeniedEpoch = reported.DeniedEpoch
 	}
 	reported.Open = false
-	return control.Merge(reported), hasMajority
+	return control.Merge(reported)
 }
 
-// certifyControl returns control with the pause and the denial of a certificate.
-func (f *follower) certifyControl(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
-	certified, err := f.getReader().GetControl(ctx)
-	certified.Open = false
-	return control.Merge(certified), err
-}
-
-// confirmForRecord is voteOnControl, except that it fails instead of ending the recorded pause without a certificate.
+// confirmForRecord returns one replica's control with the pause and the denial of fetchMajorityControl. It fails
+// instead of ending the recorded pause without a certificate.
 func (f *follower) confirmForRecord(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
-	control, _ = f.voteOnControl(ctx, control)
+	if (!control.Paused || control.DeniedEpoch != 0) && len(f.replicas) > 1 {
+		reported, isMajority := f.fetchMajorityControl(ctx)
+		control = mergeReported(control, reported, isMajority)
+	}
 	if control.Paused || !f.store.getHeader().Control.Paused || ctx.Err() != nil {
 		return control, ctx.Err()
 	}
@@ -100,23 +92,22 @@ func (f *follower) confirmForRecord(ctx context.Context, control protocol.Bridge
 	if err != nil {
 		return control, err
 	}
-	return f.certifyControl(ctx, control)
+	certified, err := f.getReader().GetControl(ctx)
+	return mergeReported(control, certified, false), err
 }
 
-// confirmForCredit is voteOnControl for a credit or the end of a hold. After a recorded pause, or without a majority,
-// its result is paused unless a certificate says otherwise.
+// confirmForCredit returns one replica's control with the pause and the denial under which a payer may pay now.
 func (f *follower) confirmForCredit(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
-	control, hasMajority := f.voteOnControl(ctx, control)
 	recorded := f.store.getHeader()
-	if control.Paused || (hasMajority && !recorded.Control.Paused && !recorded.ArePayoutsPaused) {
-		return control, ctx.Err()
+	wasPaused := recorded.Control.Paused || recorded.ArePayoutsPaused
+	if control.Paused || (len(f.replicas) <= 1 && !wasPaused) {
+		return control, nil
 	}
-	control, err := f.certifyControl(ctx, control)
+	reported, isMajority, err := f.getReader().ReadPaymentControl(ctx, wasPaused)
 	if err != nil && ctx.Err() == nil {
 		f.logger.Warn("credits wait until the voters confirm that the bridge is not paused", "error", err)
-		control.Paused = true
 	}
-	return control, ctx.Err()
+	return mergeReported(control, reported, isMajority), ctx.Err()
 }
 
 // pollMajority detects a pause or a denial that the record lacks. It has its own poller, because it can wait for lost
