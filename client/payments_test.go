@@ -145,7 +145,8 @@ type testPayer struct {
 
 func startPayer(t *testing.T, cursor PaymentCursor, source *fakeOutbox, otherReplicas ...paymentReplica) *testPayer {
 	p := &testPayer{t: t}
-	s := &paymentStream{verifier: source, reader: newTestReader(append([]paymentReplica{source}, otherReplicas...)...), hold: testHold}
+	reader := newTestReader(append([]paymentReplica{source}, otherReplicas...)...)
+	s := &paymentStream{verifier: source, reader: reader, hold: testHold}
 	go s.run(t.Context(), cursor, func(payment Payment, err error) bool {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()

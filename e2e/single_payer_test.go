@@ -130,7 +130,8 @@ func TestSuccessorKeepsThePayerOfItsChain(t *testing.T) {
 		return append(strings.Fields("init --anchor-block 0 --anchor-root "+predecessor.Domain.GenesisRoot.Hex()+flags),
 			"--dir", directory, "--chain-config", predecessor.GetInstances(deployment.Rollup)[0].GetConfigPath())
 	}
-	require.Contains(t, runFailingArbiter(t, newInitArguments(withBridges, t.TempDir(), vaultFlags)...), "omit --l1-chain-id")
+	require.Contains(t, runFailingArbiter(t, newInitArguments(withBridges, t.TempDir(), vaultFlags)...),
+		"omit --l1-chain-id")
 	withPortal := devnettest.OpenDevnet(t, withVault)
 	require.Contains(t, runFailingArbiter(t, newInitArguments(withPortal, t.TempDir(), "")...), "pass --l1-chain-id")
 
@@ -145,7 +146,8 @@ func TestSuccessorKeepsThePayerOfItsChain(t *testing.T) {
 	owner, err := next.GetAdminKey(deployment.L1OwnerKey).Load()
 	require.NoError(t, err)
 	chain.SendCall(l1.Call{To: owner.Address(), Value: protocol.NewAmount(15e18)})
-	next.requireCommandFails("a portal pays", next.withAdminKey(deployment.GuardianKey, "bridge", "import", "--none")...)
+	next.requireCommandFails("a portal pays",
+		next.withAdminKey(deployment.GuardianKey, "bridge", "import", "--none")...)
 	next.requireCommandFails("would pay every earlier withdrawal again", next.withAdminKey(deployment.L1OwnerKey,
 		"l1", "deploy", "--l1-url", chain.URL, "--portal-balance", "10ETH")...)
 	payer, err := new(next.GetEndpoints()).NewClient(

@@ -139,7 +139,7 @@ func createDeployment(ctx context.Context, command *cli.Command, options *deploy
 	return printInstances(command, created.Instances...)
 }
 
-func readAnchorFlags(command *cli.Command, options *deployment.Options) error {
+func checkAnchorFlags(command *cli.Command) error {
 	if command.IsSet("anchor-block") != command.IsSet("anchor-root") {
 		return errors.New("--anchor-block and --anchor-root must be given together")
 	}

@@ -41,7 +41,7 @@ func newL2URLsFlag() cli.Flag {
 func readChainFlags(ctx context.Context, command *cli.Command, options *deployment.Options) (uint64, error) {
 	if !command.IsSet("rollup-urls") {
 		err := cliutil.RejectFlags(command, "the reference rollup", "l2-urls")
-		return 0, cmp.Or(err, readAnchorFlags(command, options))
+		return 0, cmp.Or(err, checkAnchorFlags(command))
 	}
 	urls := command.StringSlice("rollup-urls")
 	err := cmp.Or(cliutil.RejectFlags(command, "--rollup-urls", referenceFlagNames...), options.SetExistingChain(urls))

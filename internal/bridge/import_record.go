@@ -170,11 +170,11 @@ func (r stoppedRecords) removeListed(listed []Release) (credited, others []Relea
 // visitRemaining passes the credited releases to visit, and then fails if the records have any other.
 func (r stoppedRecords) visitRemaining(visit func([]Release) error) error {
 	db := r.union.db
-	err := visitReleaseTable(db, tableReleases, func(r Release) []byte { return makeReleaseKey(r.WithdrawalHash) }, visit)
-	if err != nil {
+	makeKey := func(release Release) []byte { return makeReleaseKey(release.WithdrawalHash) }
+	if err := visitReleaseTable(db, tableReleases, makeKey, visit); err != nil {
 		return err
 	}
-	makeKey := func(release Release) []byte { return makeUncreditedKey(release.WithdrawalHash) }
+	makeKey = func(release Release) []byte { return makeUncreditedKey(release.WithdrawalHash) }
 	return visitReleaseTable(db, tableUncredited, makeKey, func(page []Release) error {
 		var hashes []protocol.Hash
 		for _, release := range page {

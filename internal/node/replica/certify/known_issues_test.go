@@ -30,6 +30,7 @@ func TestTrustedRootWithoutCheckpointsGetsATransitionBesideANodeThatHasCopiedIt(
 		},
 	})
 	roots.checker.confirmed.Store(&confirmation{root: roots.checker.advance(state.archive, protocol.Root{})})
-	_, err := NewTransitions(roots, NewStatements(Options{}), nil, func() error { return nil }).Check(t.Context(), []byte(`"0x1"`))
+	transitions := NewTransitions(roots, NewStatements(Options{}), nil, func() error { return nil })
+	_, err := transitions.Check(t.Context(), []byte(`"0x1"`))
 	knownissue.ExpectFailure(t, errors.Is(err, opstack.ErrPruned), "no voter signs the transition, so L1 stops")
 }

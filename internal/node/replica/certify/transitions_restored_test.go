@@ -46,7 +46,8 @@ func TestTransitionWithoutCheckpointsMustBeExecutedByTheRollupNode(t *testing.T)
 			},
 		})
 		roots.checker.confirmed.Store(&confirmation{root: roots.checker.advance(state.archive, protocol.Root{})})
-		_, err := NewTransitions(roots, NewStatements(Options{}), nil, func() error { return nil }).Check(t.Context(), []byte(`"0x2"`))
+		transitions := NewTransitions(roots, NewStatements(Options{}), nil, func() error { return nil })
+		_, err := transitions.Check(t.Context(), []byte(`"0x2"`))
 		return err
 	}
 	require.NoError(t, checkTransition(protocol.Hash{1}, protocol.Hash{2}))
