@@ -59,6 +59,7 @@ func newRootCommand() *cli.Command {
 		newApplyCommand(),
 		newMemberCommand(),
 		newWorkersCommand(),
+		newTimelineCommand(),
 		newGovernanceCommand(),
 		newCertificateCommand(),
 		newBackupCommand(),

@@ -14,6 +14,7 @@ import (
 	"arbiter/internal/executor/queuepb"
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/wire"
+	"arbiter/internal/platform/tasklog"
 	"arbiter/protocol"
 )
 
@@ -31,6 +32,9 @@ type handler struct {
 	startTime  time.Time
 	// arbiter is nil without arbiter_urls.
 	arbiter *client.Client
+	// records holds the executor's own tasks, and inbox those of its workers.
+	records *tasklog.Log
+	inbox   *tasklog.Inbox
 }
 
 func (h *handler) checkReadiness() error {

@@ -28,6 +28,7 @@ import (
 	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/tasklog"
 	"arbiter/internal/platform/transport"
+	"arbiter/internal/timeline/timelinepb"
 )
 
 // spareThreadCount is the part of GOMAXPROCS that tasks never occupy, so that no call waits for a preemption.
@@ -115,7 +116,7 @@ func newHandler(
 	h := &handler{
 		settings: settings, domain: domain, rules: newRuleFollower(ring, domain.GetInitialRules(), runtime.Logger),
 		queue:      newQueue(layout, settings.getCostModel(), reader, runtime),
-		instanceID: rand.Uint64() | 1, startTime: time.Now(),
+		instanceID: rand.Uint64() | 1, startTime: time.Now(), records: tasklog.New(), inbox: new(tasklog.Inbox),
 	}
 	options := witness.Options{
 		Domain: domain, URLs: settings.getRollupURLs(), SlotCount: settings.Slots, Identity: identity,
@@ -163,7 +164,7 @@ func addGauge(runtime *service.Runtime, name, help string, getValue func() int) 
 }
 
 func newLocalWorker(h *handler, name string, hasLowPriority bool, runtime *service.Runtime) *worker.Worker {
-	records, slotCount := tasklog.New(), h.settings.Slots
+	records, slotCount := h.records, h.settings.Slots
 	local := worker.New(worker.Options{
 		Genesis: &h.domain.Genesis, SlotCount: slotCount, HasLowPriority: hasLowPriority,
 		System: &standIn{backend: h.backend, model: h.settings.getCostModel(), blockCount: h.queue.layout.BlockCount},
@@ -179,7 +180,7 @@ func newLocalWorker(h *handler, name string, hasLowPriority bool, runtime *servi
 	return local
 }
 
-// serveDeployment serves the deployment's provers, its other executors and its operators.
+// serveDeployment serves the deployment's provers, its other executors, its replicas and its operators.
 func serveDeployment(ctx context.Context, h *handler, identity *pki.Identity, runtime *service.Runtime) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", h.settings.Listen)
 	if err != nil {
@@ -193,9 +194,11 @@ func serveDeployment(ctx context.Context, h *handler, identity *pki.Identity, ru
 	queuepb.RegisterQueueServer(server.ForRole(pki.RoleProver), queueService{handler: h})
 	fleetpb.RegisterFleetServer(server.ForRole(pki.RoleExecutor), fleetService{handler: h})
 	workerpb.RegisterInventoryServer(server.ForRole(pki.RoleOperator), inventoryService{queue: h.queue})
+	timelinepb.RegisterReportsServer(server.ForRole(pki.RoleReplica), &reportService{handler: h, name: identity.Name})
 	h.data.registerCoordinator(server.ForRole(pki.RoleExecutor))
 	runtime.SetReadiness(h.checkReadiness)
 	runtime.Logger.Info("executor is serving",
 		"address", listener.Addr(), "slots", h.settings.Slots, "proof_cost", h.settings.ProofCost)
-	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleProver, pki.RoleExecutor, pki.RoleOperator))
+	return server.Serve(ctx, listener,
+		identity.NewServerConfig(pki.RoleProver, pki.RoleExecutor, pki.RoleOperator, pki.RoleReplica))
 }

@@ -63,18 +63,22 @@ func (s inventoryService) ListWorkers(
 
 func (q *queue) describeWorkers() (workers []WorkerInfo) {
 	for _, w := range q.listWorkers() {
-		info := WorkerInfo{
+		workers = append(workers, WorkerInfo{
 			ID: w.ID, SlotCount: w.SlotCount, BusySlotCount: w.BusySlotCount, Address: w.Address, Speed: w.Speed,
-			State: WorkerActive, ExecutorCount: 1,
-		}
-		if w.IsPenalized {
-			info.State = WorkerPenalized
-		} else if w.IsSilent {
-			info.State = WorkerSilent
-		}
-		workers = append(workers, info)
+			State: getWorkerState(w), ExecutorCount: 1,
+		})
 	}
 	return workers
+}
+
+func getWorkerState(w plan.WorkerStatus) WorkerState {
+	switch {
+	case w.IsPenalized:
+		return WorkerPenalized
+	case w.IsSilent:
+		return WorkerSilent
+	}
+	return WorkerActive
 }
 
 func addWorkerGauges(runtime *service.Runtime, q *queue) {

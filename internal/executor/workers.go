@@ -31,9 +31,8 @@ func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity, runti
 	fleetpb.RegisterFleetServer(registrar, fleetService{handler: h})
 	h.data.registerCoordinator(registrar)
 	addWorkerGauges(runtime, h.queue)
-	inbox := new(tasklog.Inbox)
-	runtime.HandlePrivate("GET "+tasklog.InboxPath, inbox.NewHandler())
-	workerpb.RegisterRecordsServer(registrar, newRecordsService(inbox))
+	runtime.HandlePrivate("GET "+tasklog.InboxPath, h.inbox.NewHandler())
+	workerpb.RegisterRecordsServer(registrar, newRecordsService(h.inbox))
 	limited := netutil.LimitListener(listener, 2*maxWorkerCount)
 	return server.Serve(ctx, limited, identity.NewServerConfig(pki.RoleWorker))
 }

@@ -11,6 +11,7 @@ import (
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/archive"
 	"arbiter/internal/node/dashboard"
+	"arbiter/internal/node/recorder"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
@@ -47,6 +48,7 @@ type Config struct {
 	Peers  map[string]string `toml:"peers" comment:"host:port at which this replica dials each other one. An entry overrides the membership's address."`
 
 	Dashboard dashboard.Config `toml:"dashboard"`
+	Timeline  recorder.Config  `toml:"timeline"`
 }
 
 // DefaultConfig returns the values of omitted keys.
@@ -121,6 +123,7 @@ func (c *Config) Validate() error {
 		c.validateFencePath(),
 		c.TLS.Validate("tls"),
 		c.Dashboard.Validate(),
+		c.Timeline.Validate(),
 		c.validateRootCheck(),
 	}
 	if c.ArchiveURL != "" {

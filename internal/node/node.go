@@ -7,12 +7,14 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/dashboard"
+	"arbiter/internal/node/recorder"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/node/vault"
@@ -41,7 +43,11 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 // RunWith is Run in another environment.
 func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environment Environment) error {
 	limitProcessors()
-	options, err := c.loadReplicaOptions(ctx, runtime, environment)
+	identity, err := c.TLS.Load(pki.RoleReplica)
+	if err != nil {
+		return err
+	}
+	options, err := c.loadReplicaOptions(ctx, identity, runtime, environment)
 	if err != nil {
 		return err
 	}
@@ -93,6 +99,18 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	if err != nil {
 		return err
 	}
+	if len(c.Timeline.RollupURLs)+len(c.Timeline.L2URLs) == 0 {
+		c.Timeline.RollupURLs = c.RollupURLs
+	}
+	timelines, err := recorder.New(recorder.Options{
+		Config: c.Timeline, Replica: member, Directory: filepath.Join(string(c.DataDir), recorder.DirectoryName),
+		BridgeURLs: c.Dashboard.BridgeURLs, GetL1Status: apiOptions.GetL1Status, RollupDialer: rollupDialer,
+		ExecutorTLS: identity.NewClientConfig(pki.RoleExecutor, ""),
+	}, runtime)
+	if err != nil {
+		return err
+	}
+	apiOptions.Dashboard = timelines.NewHandler(apiOptions.Dashboard)
 	member.RegisterMetrics(runtime.Registry)
 	runtime.SetReadiness(member.CheckReady)
 	runtime.Logger.Info("listening", "name", c.Name, "rpc", rpcListener.Addr(), "peer", peerListener.Addr())
@@ -105,6 +123,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 		return c.serveAPIs(ctx, rpcListener, apiOptions)
 	})
 	group.Go(func() error { return bonds.Run(ctx) })
+	group.Go(func() error { return timelines.Run(ctx) })
 	if observer != nil {
 		group.Go(func() error { return observer.Run(ctx) })
 	}
@@ -113,7 +132,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 }
 
 func (c *Config) loadReplicaOptions(
-	ctx context.Context, runtime *service.Runtime, environment Environment,
+	ctx context.Context, identity *pki.Identity, runtime *service.Runtime, environment Environment,
 ) (replica.Options, error) {
 	domain, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
@@ -123,10 +142,6 @@ func (c *Config) loadReplicaOptions(
 		return replica.Options{}, err
 	}
 	signer, err := c.Key.Open(ctx, runtime)
-	if err != nil {
-		return replica.Options{}, err
-	}
-	identity, err := c.TLS.Load(pki.RoleReplica)
 	if err != nil {
 		return replica.Options{}, err
 	}

@@ -74,6 +74,7 @@ const (
 	CauseComputation CauseKind = "computation"
 	CauseProver      CauseKind = "prover"
 
+	CauseSlowRollup   CauseKind = "slow_rollup"
 	CauseFinalization CauseKind = "finalization"
 	CauseSealer       CauseKind = "sealer"
 	CauseProposer     CauseKind = "proposer"
@@ -81,8 +82,6 @@ const (
 	CauseRootCheck    CauseKind = "root_check"
 	CauseBridge       CauseKind = "bridge"
 	CauseStuckRelayer CauseKind = "stuck_relayer"
-	// CauseUnrecorded is time that the replica could not observe.
-	CauseUnrecorded CauseKind = "unrecorded"
 )
 
 // Cause is the part of an epoch's delay that has one reason.
@@ -136,6 +135,8 @@ const (
 	ServiceExecutor  Service = "executor"
 	ServiceBridge    Service = "bridge"
 	ServiceL1        Service = "l1"
+	// ServiceRelayer is down while L1 has lacked a resolved root for ten blocks.
+	ServiceRelayer Service = "relayer"
 	// ServiceRecorder is the recording replica itself.
 	ServiceRecorder Service = "recorder"
 )
@@ -192,14 +193,26 @@ type Machine struct {
 	SlotCounts
 	// Speed is the share of a core that its tasks have recently got.
 	Speed float64 `json:"speed"`
-	// State is "active", "silent", "penalized", or "unreachable" for an executor that does not answer.
-	State string `json:"state"`
+	State string  `json:"state"`
 }
 
-// Fleet is the latest state of the executors and their workers. Machines is empty if the replica knows no executor.
+// The values of Machine.State.
+const (
+	StateActive    = "active"
+	StateSilent    = "silent"
+	StatePenalized = "penalized"
+	// StateUnreachable is that of an executor that no answering executor knows.
+	StateUnreachable = "unreachable"
+)
+
+// Fleet is the latest state of the executors and their workers. ExecutorCount is 0 if the replica knows no executor.
 type Fleet struct {
 	TimeUnixMs int64 `json:"timeUnixMs"`
 	SlotCounts
+	ExecutorCount int `json:"executors"`
+	WorkerCount   int `json:"workers"`
+	// InactiveCount counts the machines whose state is not StateActive.
+	InactiveCount int `json:"inactive"`
 	// BacklogCPUMs is the CPU time that the executors' jobs still need.
 	BacklogCPUMs int64 `json:"backlogCpuMs"`
 	// BacklogEndUnixMs is when the active slots would finish it, or 0 without a backlog or without such slots.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"arbiter/internal/fleet"
@@ -14,6 +15,9 @@ type WorkerStatus struct {
 	Speed float64
 	// IsSilent means that its reports have stopped, and IsPenalized that its failures keep it from getting tasks.
 	IsSilent, IsPenalized bool
+	IsExecutor, IsLocal   bool
+	// WaitingSlotCount counts the busy slots whose task lacks its data, or gets under half of a core.
+	WaitingSlotCount int
 }
 
 // CountWorkers returns the number of an executor's connections.
@@ -51,14 +55,24 @@ func (p *Planner) CountKeylessSlots(w *Worker, slotCount int) int {
 }
 
 // ListKeylessWorkers describes the workers that are no executors.
-func (p *Planner) ListKeylessWorkers() (statuses []WorkerStatus) {
+func (p *Planner) ListKeylessWorkers() []WorkerStatus {
+	return slices.DeleteFunc(p.ListWorkers(), func(status WorkerStatus) bool { return status.IsExecutor })
+}
+
+// ListWorkers describes all workers.
+func (p *Planner) ListWorkers() (statuses []WorkerStatus) {
 	for _, w := range p.workers {
-		if !w.IsExecutor() {
-			statuses = append(statuses, WorkerStatus{
-				ID: w.name, Address: w.address, SlotCount: w.slotCount, BusySlotCount: len(w.runs), Speed: w.speed,
-				IsSilent: w.isSilent(p.now), IsPenalized: p.now.Before(w.penaltyEndTime),
-			})
+		status := WorkerStatus{
+			ID: w.name, Address: w.address, SlotCount: w.slotCount, BusySlotCount: len(w.runs), Speed: w.speed,
+			IsSilent: w != p.local && w.isSilent(p.now), IsPenalized: p.now.Before(w.penaltyEndTime),
+			IsExecutor: w.IsExecutor(), IsLocal: w == p.local,
 		}
+		for _, r := range w.runs {
+			if r.CPUTime == 0 || 2*r.CPUTime < r.ElapsedTime {
+				status.WaitingSlotCount++
+			}
+		}
+		statuses = append(statuses, status)
 	}
 	return statuses
 }

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"arbiter/internal/node/recorder"
 )
 
 // damageRandomFile flips a bit of one file, zeroes its end, truncates it or deletes it. It changes only the bytes
@@ -16,6 +18,9 @@ import (
 func damageRandomFile(directory string, random *rand.Rand) (description string, err error) {
 	var paths []string
 	err = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == recorder.DirectoryName {
+			return filepath.SkipDir // No promise depends on those files, which would outnumber the others.
+		}
 		if err == nil && !entry.IsDir() {
 			paths = append(paths, path)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"arbiter/internal/node"
 	"arbiter/internal/node/dashboard"
+	"arbiter/internal/node/recorder"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/platform/pki"
 )
@@ -32,6 +33,7 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 	c.Dashboard = dashboard.Config{
 		ReplicaURLs: network.ArbiterURLs, BridgeURLs: network.GetBridgeURLs(), RollupURLs: network.GetL2URLs(),
 	}
+	d.configureTimeline(instance, &c.Timeline)
 	c.Peers = map[string]string{}
 	for _, peer := range d.GetInstances(Node) {
 		if peer != instance {
@@ -39,6 +41,24 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 		}
 	}
 	return c
+}
+
+// configureTimeline gives a non-voting replica only public URLs. A voter of an existing chain watches its own node,
+// because another host's URL can hold a secret.
+func (d *Deployment) configureTimeline(instance *Instance, c *recorder.Config) {
+	c.RollupURLs, c.L2URLs = nil, nil
+	switch network := d.GetNetwork(); {
+	case instance.IsNonVoting && len(network.L2URLs) > 0:
+		c.L2URLs = network.L2URLs
+	case instance.IsNonVoting:
+		c.RollupURLs = network.GetRollupURLs()
+	case d.Chain == nil:
+		c.RollupURLs = d.getRollupURLs(instance)
+	}
+	c.Executors = map[string]string{}
+	for _, executor := range d.GetInstances(Executor) {
+		c.Executors[executor.Name] = executor.PeerAddress
+	}
 }
 
 // getTrustedRollupURLs returns the node on the caller's host. A host with none, or with several of the

@@ -14,7 +14,7 @@ import (
 
 // addedKeys lists the configuration keys that this version generates and arbiter 2 did not.
 var addedKeys = map[Service][]string{
-	Node:     {"rollup_urls", "signers"},
+	Node:     {"rollup_urls", "signers", "timeline"},
 	Bridge:   {"rollup_urls", "peer_urls"},
 	Rollup:   {"sequencer.signers", "rpc_tls"},
 	Executor: {"peers"},

@@ -79,9 +79,14 @@ func (i *Inbox) AddSnapshot(snapshot Snapshot, clockOffset time.Duration) error 
 
 // GetSnapshot returns what has been added after cursor.
 func (i *Inbox) GetSnapshot(cursor InboxCursor) (snapshot InboxSnapshot) {
-	snapshot.Samples, snapshot.SampleCount = i.samples.listItems(cursor.SampleCount)
-	snapshot.Records, snapshot.RecordCount = i.records.listItems(cursor.RecordCount)
+	snapshot.Samples, snapshot.SampleCount = i.samples.listItems(cursor.SampleCount, capacity)
+	snapshot.Records, snapshot.RecordCount = i.records.listItems(cursor.RecordCount, capacity)
 	return snapshot
+}
+
+// ListPage is Log.ListPage for the workers' records.
+func (i *Inbox) ListPage(skippedCount uint64, limit int) (records []Record, nextCount uint64) {
+	return i.records.listItems(skippedCount, limit)
 }
 
 // NewHandler returns the handler for InboxPath. The query parameters skip and skipSamples are the cursor.

@@ -72,7 +72,12 @@ func (l *Log) Add(record Record) { l.records.add(record) }
 // ListRecords returns the retained records after the first skippedCount that were ever added, the oldest first, and
 // the number of all records ever added.
 func (l *Log) ListRecords(skippedCount uint64) (records []Record, addedCount uint64) {
-	return l.records.listItems(skippedCount)
+	return l.records.listItems(skippedCount, capacity)
+}
+
+// ListPage is ListRecords for at most limit records. nextCount is the skippedCount of the next page.
+func (l *Log) ListPage(skippedCount uint64, limit int) (records []Record, nextCount uint64) {
+	return l.records.listItems(skippedCount, limit)
 }
 
 // ring retains the latest capacity items.
@@ -94,13 +99,14 @@ func (r *ring[T]) add(item T) {
 	r.addedCount++
 }
 
-func (r *ring[T]) listItems(skippedCount uint64) (items []T, addedCount uint64) {
+func (r *ring[T]) listItems(skippedCount uint64, limit int) (items []T, nextCount uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	first := min(max(skippedCount, r.addedCount-uint64(len(r.items))), r.addedCount)
-	items = make([]T, 0, r.addedCount-first)
-	for number := first; number < r.addedCount; number++ {
+	nextCount = min(r.addedCount, first+uint64(limit))
+	items = make([]T, 0, nextCount-first)
+	for number := first; number < nextCount; number++ {
 		items = append(items, r.items[number%capacity])
 	}
-	return items, r.addedCount
+	return items, nextCount
 }

@@ -18,8 +18,8 @@ type Cause struct {
 	DurationMs float64 `json:"durationMs"`
 }
 
-// findCriticalPath follows the last of the done tasks backward through the tasks of its segment. The parts add up to
-// the time from start to end. done is in the order of the tasks' ends, none of which is after end.
+// findCriticalPath returns parts that add up to the time from start to end. done is in the order of the tasks' ends,
+// none of which is after end.
 func findCriticalPath(done []tasklog.Record, start, windowEnd, end time.Time) []Cause {
 	causes := []Cause{}
 	if len(done) == 0 {
@@ -39,14 +39,14 @@ func findCriticalPath(done []tasklog.Record, start, windowEnd, end time.Time) []
 		durations["waiting for the last deadline"] = moveCursor(task.EndedAt)
 	}
 	durations["from the last task to the bridge"] = moveCursor(task.EndedAt)
-	for ; task != nil; task = findPredecessor(done, task) {
-		durations["between tasks"] += moveCursor(task.EndedAt)
-		times := divideTaskTime(*task, start, cursor)
-		durations["computing "+task.Kind] += times.computing
-		durations["waiting for a core"] += times.waitingForCore
-		durations["waiting for data"] += times.waitingForData
-		durations["waiting for a slot"] += times.waitingForSlot
-		moveCursor(task.ReadyAt)
+	for _, step := range tasklog.FindCriticalPath(done, start, end) {
+		durations["between tasks"] += moveCursor(step.End)
+		times := step.Task.DivideTime(step.Start, step.End)
+		durations["computing "+step.Task.Kind] += times.Computing
+		durations["waiting for a core"] += times.WaitingForCore
+		durations["waiting for data"] += times.WaitingForData
+		durations["waiting for a slot"] += times.WaitingForSlot
+		moveCursor(step.Start)
 	}
 	durations["before the prover requested the segment"] = moveCursor(start)
 	for name, duration := range durations {
@@ -58,24 +58,4 @@ func findCriticalPath(done []tasklog.Record, start, windowEnd, end time.Time) []
 		return cmp.Or(cmp.Compare(b.DurationMs, a.DurationMs), cmp.Compare(a.Name, b.Name))
 	})
 	return causes
-}
-
-// findPredecessor returns the input of task that was complete last, or nil. Records name no inputs, so it infers them
-// from the kinds and the blocks.
-func findPredecessor(done []tasklog.Record, task *tasklog.Record) *tasklog.Record {
-	for index := range slices.Backward(done) {
-		other := &done[index]
-		if other.Epoch != task.Epoch || other.Segment != task.Segment || !other.ReadyAt.Before(task.ReadyAt) {
-			continue
-		}
-		// A leaf needs only a part of the serial pass.
-		isPass := task.Kind == tasklog.KindLeaf && other.Kind == tasklog.KindExecute &&
-			other.FirstBlock <= task.LastBlock
-		isPart := task.Kind != tasklog.KindLeaf && !other.EndedAt.After(task.StartedAt) &&
-			other.FirstBlock >= task.FirstBlock && other.LastBlock <= task.LastBlock
-		if isPass || isPart {
-			return other
-		}
-	}
-	return nil
 }

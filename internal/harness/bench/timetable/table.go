@@ -212,8 +212,8 @@ func listPhases(done []tasklog.Record, zeroTime time.Time) []Phase {
 		for _, task := range tasks {
 			ends.Record(task.EndedAt.Sub(zeroTime))
 			slotWaits.Record(task.StartedAt.Sub(task.ReadyAt))
-			dataWaits.Record(getDataTime(task).Sub(task.StartedAt))
-			computations.Record(task.EndedAt.Sub(getDataTime(task)))
+			dataWaits.Record(task.GetDataTime().Sub(task.StartedAt))
+			computations.Record(task.EndedAt.Sub(task.GetDataTime()))
 		}
 		phases = append(phases, Phase{
 			Kind: kind, TaskCount: len(tasks), EndedAtMs: getQuantiles(&ends), SlotWaitMs: getQuantiles(&slotWaits),
@@ -250,45 +250,21 @@ func divideCPUTime(records []tasklog.Record, total time.Duration, lastRootTime t
 }
 
 func divideSlotTime(records []tasklog.Record, histories []History, start, end time.Time) SlotShares {
-	var sum taskTimes
+	var sum tasklog.Times
 	for _, record := range records {
-		times := divideTaskTime(record, start, end)
-		sum.computing += times.computing
-		sum.waitingForCore += times.waitingForCore
-		sum.waitingForData += times.waitingForData
+		times := record.DivideTime(start, end)
+		sum.Computing += times.Computing
+		sum.WaitingForCore += times.WaitingForCore
+		sum.WaitingForData += times.WaitingForData
 	}
 	total := time.Duration(CountSlots(histories))*end.Sub(start) -
 		sumShortfalls(ListShortfalls(histories, start, end), end.Sub(start))
 	toPercent := func(part time.Duration) float64 { return roundToHundredths(100 * divideDurations(part, total)) }
 	return SlotShares{
-		Computing: toPercent(sum.computing), WaitingForCore: toPercent(sum.waitingForCore),
-		WaitingForData: toPercent(sum.waitingForData),
-		Idle:           toPercent(max(0, total-sum.computing-sum.waitingForCore-sum.waitingForData)),
+		Computing: toPercent(sum.Computing), WaitingForCore: toPercent(sum.WaitingForCore),
+		WaitingForData: toPercent(sum.WaitingForData),
+		Idle:           toPercent(max(0, total-sum.Computing-sum.WaitingForCore-sum.WaitingForData)),
 	}
-}
-
-type taskTimes struct{ waitingForSlot, waitingForData, waitingForCore, computing time.Duration }
-
-// divideTaskTime covers the part of a task between start and end. It spreads the CPU time evenly over the computation.
-func divideTaskTime(r tasklog.Record, start, end time.Time) taskTimes {
-	getOverlap := func(from, to time.Time) time.Duration {
-		return max(0, min(to.Sub(start), end.Sub(start))-max(from.Sub(start), 0))
-	}
-	dataTime := getDataTime(r)
-	running := getOverlap(dataTime, r.EndedAt)
-	computing := time.Duration(float64(running) * min(1, divideDurations(r.CPUTime, r.EndedAt.Sub(dataTime))))
-	return taskTimes{
-		waitingForSlot: getOverlap(r.ReadyAt, r.StartedAt), waitingForData: getOverlap(r.StartedAt, dataTime),
-		waitingForCore: running - computing, computing: computing,
-	}
-}
-
-// getDataTime returns when a task stopped waiting for data. A task that was done without a DataAt needed none.
-func getDataTime(r tasklog.Record) time.Time {
-	if r.DataAt.IsZero() && r.Outcome != tasklog.OutcomeDone {
-		return r.EndedAt
-	}
-	return slices.MaxFunc([]time.Time{r.StartedAt, r.DataAt}, time.Time.Compare)
 }
 
 func computeOffsetQuantiles(times []time.Time, zeroTime time.Time) Quantiles {

@@ -87,7 +87,7 @@ func CountSleepAsCPUTime(histories []History) {
 		}
 		for index := range history.Records {
 			record := &history.Records[index]
-			sleep := max(0, record.EndedAt.Sub(getDataTime(*record))-record.CPUTime)
+			sleep := max(0, record.EndedAt.Sub(record.GetDataTime())-record.CPUTime)
 			record.CPUTime += sleep
 			history.SleepTime += sleep
 		}
@@ -110,7 +110,7 @@ func findScheduler(histories []History, start, end time.Time) (scheduler Schedul
 		first, last := history.getSamplesAround(start, end)
 		cpuTime := last.ProcessCPUTime - first.ProcessCPUTime
 		for _, record := range history.Records {
-			cpuTime -= divideTaskTime(record, first.Time, last.Time).computing
+			cpuTime -= record.DivideTime(first.Time, last.Time).Computing
 		}
 		cores := roundToHundredths(divideDurations(max(0, cpuTime), last.Time.Sub(first.Time)))
 		if cores >= scheduler.Cores {

@@ -1,0 +1,110 @@
+package recorder
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"arbiter/internal/timeline"
+)
+
+const (
+	// minOutage exceeds an election, and the restart of a process.
+	minOutage = time.Second
+	// maxOutageCount bounds the outages that the open epochs share. The oldest one that has ended is dropped first.
+	maxOutageCount = 512
+)
+
+func describeOutage(service timeline.Service, machine string) string {
+	return strings.Replace(map[timeline.Service]string{
+		timeline.ServiceRollup:    "no rollup node reported a new block",
+		timeline.ServiceMajority:  "the replica reached no majority",
+		timeline.ServiceExecutors: "no executor answered",
+		timeline.ServiceExecutor:  "MACHINE did not answer",
+		timeline.ServiceBridge:    "no bridge answered",
+		timeline.ServiceL1:        "the L1 node failed or lagged",
+		timeline.ServiceRelayer:   "no relayer delivered a resolved root",
+		timeline.ServiceRecorder:  "MACHINE was down or catching up, and recorded nothing",
+	}[service], "MACHINE", machine, 1)
+}
+
+// setDown is setDownSince for an outage that starts with its first observation.
+func (h *history) setDown(service timeline.Service, machine string, isDown bool, nowUnixMs int64) {
+	h.setDownSince(service, machine, isDown, nowUnixMs, nowUnixMs)
+}
+
+// setDownSince starts or ends the outage of a service. Only the outages of ServiceExecutor differ by their machine.
+func (h *history) setDownSince(service timeline.Service, machine string, isDown bool, sinceUnixMs, nowUnixMs int64) {
+	index := slices.IndexFunc(h.Outages, func(o timeline.Outage) bool {
+		return o.IsOpen && o.Service == service && (service != timeline.ServiceExecutor || o.Machine == machine)
+	})
+	switch {
+	case index < 0 && isDown:
+		// A request that has spanned a gap is no evidence of an outage during that gap.
+		h.addOutage(service, machine, timeline.Interval{StartUnixMs: max(sinceUnixMs, h.resumedUnixMs), IsOpen: true})
+	case index < 0:
+	case isDown:
+		if outage := &h.Outages[index]; len(machine) > len(outage.Machine) { // Peers become unreachable one by one.
+			outage.Machine = machine
+		}
+	case nowUnixMs-h.Outages[index].StartUnixMs < minOutage.Milliseconds():
+		h.Outages = slices.Delete(h.Outages, index, index+1)
+	default:
+		h.Outages[index].EndUnixMs, h.Outages[index].IsOpen = nowUnixMs, false
+	}
+}
+
+func (h *history) addOutage(service timeline.Service, machine string, interval timeline.Interval) {
+	oldest := slices.IndexFunc(h.Outages, func(o timeline.Outage) bool { return !o.IsOpen })
+	if len(h.Outages) >= maxOutageCount && oldest >= 0 {
+		h.Outages = slices.Delete(h.Outages, oldest, oldest+1)
+	}
+	h.Outages = append(h.Outages, timeline.Outage{
+		Service: service, Machine: machine, Interval: interval, Description: describeOutage(service, machine),
+	})
+}
+
+// markObservation must precede each other change. If the process has been stopped or paused since the last call, it
+// ends the open outages there, and starts one of the recorder.
+func (h *history) markObservation(name string, nowUnixMs int64) {
+	if lastUnixMs := h.ObservedUnixMs; lastUnixMs != 0 && nowUnixMs-lastUnixMs >= minGap.Milliseconds() {
+		for _, outage := range slices.Clone(h.Outages) {
+			if outage.IsOpen && outage.Service != timeline.ServiceRecorder {
+				h.setDown(outage.Service, outage.Machine, false, lastUnixMs)
+			}
+		}
+		h.setDown(timeline.ServiceRecorder, name, true, lastUnixMs)
+		h.resumedUnixMs = nowUnixMs
+	}
+	h.ObservedUnixMs = nowUnixMs
+}
+
+// listOutages returns the selected outages that have lasted for minOutage.
+func (h *history) listOutages(nowUnixMs int64, isSelected func(timeline.Outage) bool) []timeline.Outage {
+	outages := []timeline.Outage{}
+	for _, outage := range h.Outages {
+		if outage.IsOpen {
+			outage.EndUnixMs = nowUnixMs
+		}
+		if outage.GetDurationMs() >= minOutage.Milliseconds() && isSelected(outage) {
+			outages = append(outages, outage)
+		}
+	}
+	return outages
+}
+
+// observe calls change with the current time, under the history's mutex.
+func (r *Recorder) observe(change func(h *history, nowUnixMs int64)) {
+	r.history.update(func() {
+		nowUnixMs := time.Now().UnixMilli()
+		r.history.markObservation(r.name, nowUnixMs)
+		change(r.history, nowUnixMs)
+	})
+}
+
+func (r *Recorder) listOpenOutages() (outages []timeline.Outage) {
+	r.observe(func(h *history, nowUnixMs int64) {
+		outages = h.listOutages(nowUnixMs, func(o timeline.Outage) bool { return o.IsOpen })
+	})
+	return outages
+}

@@ -1,0 +1,181 @@
+package timeline
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"arbiter/internal/platform/tasklog"
+)
+
+const (
+	// minDelayMs is the delay from which an epoch is late.
+	minDelayMs = 2000
+	// minPhaseDelayMs exceeds the error of an observation. Less counts only during an outage.
+	minPhaseDelayMs = 1000
+)
+
+// phaseRule says who is responsible for the delay of a phase.
+type phaseRule struct {
+	// services are those whose outage stops the phase. The first of them that was down is responsible.
+	services []Service
+	// cause is responsible for the rest.
+	cause CauseKind
+	// isVariable marks a phase whose expected duration is its usual one.
+	isVariable bool
+}
+
+var phaseRules = map[PhaseName]phaseRule{
+	PhaseBlocks:       {[]Service{ServiceRollup}, CauseSlowRollup, true},
+	PhaseFinalization: {[]Service{ServiceRollup}, CauseFinalization, true},
+	PhaseSeal:         {[]Service{ServiceMajority, ServiceRollup}, CauseSealer, false},
+	PhaseProposal:     {[]Service{ServiceMajority, ServiceRollup}, CauseProposer, false},
+	// Arbiter time stops only while no majority is ready.
+	PhaseWindow:      {[]Service{ServiceMajority}, CauseLostMajority, false},
+	PhaseResolution:  {[]Service{ServiceMajority}, CauseProver, false},
+	PhaseCertificate: {[]Service{ServiceMajority, ServiceRollup}, CauseRootCheck, false},
+	PhaseBridge:      {[]Service{ServiceMajority, ServiceBridge}, CauseBridge, false},
+	PhaseL1:          {[]Service{ServiceMajority, ServiceL1, ServiceRelayer}, CauseStuckRelayer, true},
+	PhaseHold:        {[]Service{ServiceMajority, ServiceBridge}, CauseBridge, false},
+	PhasePayment:     {[]Service{ServiceMajority, ServiceBridge, ServiceRollup}, CauseBridge, true},
+}
+
+var outageCauses = map[Service]CauseKind{
+	ServiceRollup: CauseRollupOutage, ServiceMajority: CauseLostMajority, ServiceExecutors: CauseExecutorOutage,
+	ServiceBridge: CauseBridgeOutage, ServiceL1: CauseL1Outage, ServiceRelayer: CauseStuckRelayer,
+}
+
+// Input is what a timeline is built from.
+type Input struct {
+	Record
+	// Tasks is in the order of the tasks' ends. The delay does not depend on it, but the causes do.
+	Tasks     []tasklog.Record
+	NowUnixMs int64
+	// HasBacklog is set if the executors have unfinished jobs, whose running tasks have no record yet.
+	HasBacklog bool
+}
+
+// causeKey is a Cause without its duration.
+type causeKey struct {
+	kind    CauseKind
+	machine string
+}
+
+// analysis divides the delay of one epoch.
+type analysis struct {
+	Input
+	durationsMs map[causeKey]float64
+	// unassigned is the time of the current phase that has no cause yet, of which delayLeftMs is delay.
+	unassigned  intervalSet
+	delayLeftMs int64
+	phase       *Phase
+}
+
+// Analyze returns the timeline of an epoch, without Replica, Proofs and Tasks. AddTasks completes it.
+func Analyze(input Input) *Timeline {
+	a := &analysis{Input: input, durationsMs: map[causeKey]float64{}}
+	result := &Timeline{
+		Phases: input.ListPhases(input.NowUnixMs), Outages: append([]Outage{}, input.Outages...),
+		Proofs: []Proof{}, Tasks: []Task{}, OmittedTaskCount: input.OmittedTaskCount,
+	}
+	result.Epoch = input.Epoch
+	result.IsComplete = !slices.ContainsFunc(result.Phases, func(phase Phase) bool { return phase.IsOpen })
+	for index := range result.Phases {
+		if a.phase = &result.Phases[index]; a.phase.Name != PhaseProofs {
+			a.dividePhase()
+			result.DelayMs += a.phase.DelayMs
+		}
+	}
+	result.Causes, result.Cause = a.listCauses(), Cause{Kind: CauseNone}
+	if result.DelayMs >= minDelayMs {
+		result.Cause = result.Causes[0]
+	}
+	result.CriticalPath = describeCriticalPath(result, &input.Record)
+	return result
+}
+
+// getExpectedMs returns the duration of the phase without any delay. isKnown is false until a variable phase has a
+// usual duration.
+func (a *analysis) getExpectedMs() (expectedMs int64, isKnown bool) {
+	usualMs, isKnown := a.UsualMs[a.phase.Name]
+	switch name := a.phase.Name; {
+	case phaseRules[name].isVariable:
+		return usualMs, isKnown
+	case name == PhaseWindow && a.IsProven:
+		return usualMs, true
+	case name == PhaseWindow:
+		return a.WindowMs, true
+	case name == PhaseHold:
+		return a.HoldMs, true
+	}
+	return 0, true
+}
+
+func (a *analysis) dividePhase() {
+	phase, rule := a.phase, phaseRules[a.phase.Name]
+	expectedMs, isKnown := a.getExpectedMs()
+	a.unassigned, a.delayLeftMs = intervalSet{phase.Interval}, max(0, phase.GetDurationMs()-expectedMs)
+	for _, service := range rule.services {
+		a.assignOutages(service)
+	}
+	// A milestone is observed late after a gap, so that time is no evidence of a delay.
+	a.assignOutages(ServiceRecorder)
+	isProving := phase.Name == PhaseResolution || phase.Name == PhaseWindow && a.IsProven
+	isUsual := (rule.isVariable || isProving) && (!isKnown || a.delayLeftMs <= expectedMs/2)
+	if phase.Name == PhaseWindow && !isProving {
+		a.assignDelay(causeKey{kind: CauseProposer}, a.LateClaimMs)
+	}
+	switch {
+	case isUsual || a.delayLeftMs < minPhaseDelayMs:
+	case isProving:
+		a.divideWaitForProofs()
+	default:
+		a.assignDelay(causeKey{kind: rule.cause}, a.delayLeftMs)
+	}
+}
+
+// assignDelay gives a cause up to durationMs of the phase's remaining delay.
+func (a *analysis) assignDelay(key causeKey, durationMs int64) {
+	durationMs = min(durationMs, a.delayLeftMs)
+	a.delayLeftMs -= durationMs
+	if key.kind != "" {
+		a.phase.DelayMs += durationMs
+		a.durationsMs[key] += float64(durationMs)
+	}
+}
+
+func (a *analysis) assignInterval(key causeKey, interval Interval) {
+	var inside intervalSet
+	inside, a.unassigned = a.unassigned.split(intervalSet{interval})
+	a.assignDelay(key, inside.getDurationMs())
+}
+
+func (a *analysis) assignOutages(service Service) {
+	for _, outage := range a.Outages {
+		if outage.Service == service {
+			a.assignInterval(causeKey{outageCauses[service], outage.Machine}, outage.Interval)
+		}
+	}
+}
+
+// listCauses returns one cause of each kind, with the machine that has the largest part in it.
+func (a *analysis) listCauses() []Cause {
+	keys := slices.SortedFunc(maps.Keys(a.durationsMs), func(x, y causeKey) int {
+		return cmp.Or(cmp.Compare(a.durationsMs[y], a.durationsMs[x]), cmp.Compare(x.machine, y.machine))
+	})
+	sumsMs, machines := map[CauseKind]float64{}, map[CauseKind]string{}
+	for _, key := range keys {
+		sumsMs[key.kind] += a.durationsMs[key]
+		machines[key.kind] = cmp.Or(machines[key.kind], key.machine)
+	}
+	causes := []Cause{}
+	for kind, sumMs := range sumsMs {
+		if roundedMs := int64(sumMs + 0.5); roundedMs > 0 {
+			causes = append(causes, Cause{Kind: kind, Machine: machines[kind], DurationMs: roundedMs})
+		}
+	}
+	slices.SortFunc(causes, func(x, y Cause) int {
+		return cmp.Or(cmp.Compare(y.DurationMs, x.DurationMs), cmp.Compare(x.Kind, y.Kind))
+	})
+	return causes
+}

@@ -1,0 +1,85 @@
+package timeline
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// causeClauses complete "because ...". MACHINE stands for Cause.Machine.
+var causeClauses = map[CauseKind]string{
+	CauseRollupOutage:   "the rollup was down",
+	CauseLostMajority:   "the replicas had no majority",
+	CauseExecutorOutage: "no executor answered",
+	CauseBridgeOutage:   "no bridge answered",
+	CauseL1Outage:       "the L1 node failed or lagged",
+	CauseSlowWorker:     "its tasks ran slowly, most of all on MACHINE",
+	CauseTooFewSlots:    "there were too few slots for its proofs",
+	CauseSlowData:       "its tasks waited for their data, most of all on MACHINE",
+	CauseComputation:    "its last proof had to be computed",
+	CauseProver:         "it was disputed or frozen, and no task of a proof was running",
+	CauseSlowRollup:     "the rollup produced its blocks more slowly than usual",
+	CauseFinalization:   "its last block was finalized later than usual",
+	CauseSealer:         "the seal was sent late",
+	CauseProposer:       "the correct claim was proposed or endorsed late",
+	CauseRootCheck:      "the voters' rollup nodes confirmed its root late",
+	CauseBridge:         "the bridges were slow or paused",
+	CauseStuckRelayer:   "no relayer got its root onto L1",
+}
+
+// describeCriticalPath returns one sentence.
+func describeCriticalPath(t *Timeline, record *Record) string {
+	verb := "was"
+	if !record.IsComplete() {
+		verb = "is so far"
+	}
+	sentence := fmt.Sprintf("Epoch %d %s on time", t.Epoch, verb)
+	if t.Cause.Kind != CauseNone {
+		sentence = fmt.Sprintf("Epoch %d %s %s late, mainly because %s (%s)",
+			t.Epoch, verb, FormatDuration(t.DelayMs), describeCause(t), FormatDuration(t.Cause.DurationMs))
+	} else if len(t.Phases) > 0 {
+		longest := slices.MaxFunc(t.Phases, func(a, b Phase) int {
+			return cmp.Compare(a.GetDurationMs(), b.GetDurationMs())
+		})
+		sentence += fmt.Sprintf(", and its longest phase is %q with %s",
+			longest.Name, FormatDuration(longest.GetDurationMs()))
+	}
+	if gapMs := t.SumOutagesMs(ServiceRecorder); gapMs > 0 {
+		sentence += fmt.Sprintf("; this replica has no records for %s, which may hide a delay", FormatDuration(gapMs))
+	}
+	return sentence + "."
+}
+
+func describeCause(t *Timeline) string {
+	clause, machine := causeClauses[t.Cause.Kind], t.Cause.Machine
+	switch {
+	case t.Cause.Kind == CauseEarlierEpoch:
+		return fmt.Sprintf("it waited for epoch %d to resolve", t.Epoch-1)
+	case t.Cause.Kind == CauseLostMajority && machine != "":
+		return clause + " without " + machine
+	case t.Cause.Kind == CauseComputation && machine != "":
+		return clause + ", mostly on " + machine
+	}
+	return strings.Replace(clause, "MACHINE", machine, 1)
+}
+
+// SumOutagesMs returns the total duration of the outages of the services.
+func (t *Timeline) SumOutagesMs(services ...Service) (sum int64) {
+	for _, outage := range t.Outages {
+		if slices.Contains(services, outage.Service) {
+			sum += outage.GetDurationMs()
+		}
+	}
+	return sum
+}
+
+// FormatDuration returns a text such as "4.2 s" or "1h3m20s".
+func FormatDuration(durationMs int64) string {
+	duration := time.Duration(durationMs) * time.Millisecond
+	if duration < 2*time.Minute {
+		return fmt.Sprintf("%.1f s", duration.Seconds())
+	}
+	return duration.Round(time.Second).String()
+}
