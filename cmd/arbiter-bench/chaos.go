@@ -61,6 +61,23 @@ func newChaosCommand() *cli.Command {
 				Usage: "add the faults that make a minority's network, CPU, disk or applier slow",
 			},
 			&cli.BoolFlag{
+				Name: "restores", Destination: &options.HasRestores,
+				Usage: "add an archive, its outage, and the loss of every replica's disk with a restore",
+			},
+			&cli.StringSliceFlag{
+				Name: "voter-hosts", Destination: &options.Remote.VoterHosts,
+				Usage: "`HOSTS` on which scripts/regions.sh runs the voters; the faults then come from outside",
+			},
+			&cli.StringFlag{
+				Name: "address", Destination: &options.Remote.Address,
+				Usage: "`HOST:PORT` at which --voter-hosts reach this machine; it serves their keys to anyone",
+			},
+			&cli.StringFlag{Name: "archive-url", Destination: &options.ArchiveURL, Usage: "`URL` for --voter-hosts"},
+			&cli.DurationFlag{
+				Name: "round-trip", Destination: &options.Remote.RoundTrip,
+				Usage: "longest round trip between --voter-hosts and this machine; eight are added to P",
+			},
+			&cli.BoolFlag{
 				Name:  "faulty-host",
 				Usage: "run three hosts, of which one has a rollup node that lies and keys that an attacker uses",
 			},

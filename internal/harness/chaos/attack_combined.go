@@ -96,13 +96,17 @@ func (i *injector) waitForLatestCorrect() (correct *agent.Claim) {
 // agents from proposing the parent or by orphaning every claim.
 func (i *injector) floodRoots() {
 	for range maxFloodAttempts {
-		pendingCount := i.sendFlood()
-		i.logger.Info("sent a flood", "at", i.recorder.Now(), "pendingClaims", pendingCount)
-		i.waitForAgents()
-		if pendingCount >= combinedLoad.MaxPendingClaims || i.ctx.Err() != nil {
+		if i.floodOnce() >= combinedLoad.MaxPendingClaims || i.ctx.Err() != nil {
 			return
 		}
 	}
+}
+
+func (i *injector) floodOnce() (pendingClaimCount int) {
+	pendingClaimCount = i.sendFlood()
+	i.logger.Info("sent a flood", "at", i.recorder.Now(), "pendingClaims", pendingClaimCount)
+	i.waitForAgents()
+	return pendingClaimCount
 }
 
 // sendFlood posts all wrong roots of floodIdentityCount identities in one epoch, and extends one of each through the

@@ -30,10 +30,18 @@ func Run(ctx context.Context, options Options) (*history.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.startProcesses(ctx); err != nil {
+	var remote *remoteRun
+	if options.isRemote() {
+		selected = nil
+		remote, err = c.startRemoteRun(ctx)
+	}
+	if err == nil {
+		err = c.startProcesses(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(err, c.close())
 	}
-	c.recordFailure(c.runPhases(ctx, selected))
+	c.recordFailure(c.runPhases(ctx, selected, remote))
 	c.recordFailure(c.readFinalStates(ctx))
 	c.recordFailure(c.close())
 	c.logUsage()
@@ -46,7 +54,7 @@ func (c *cluster) startProcesses(ctx context.Context) error {
 	// The rollup seals epochs before the agents have started.
 	endNoProver := c.recorder.BeginPeriod(history.Period{Kind: history.PeriodNoProver})
 	defer endNoProver()
-	if c.options.isNewDeployment() {
+	if len(c.hosts) > len(c.replicas) {
 		if err := c.addNonVoter(ctx); err != nil {
 			return err
 		}
@@ -58,7 +66,7 @@ func (c *cluster) startProcesses(ctx context.Context) error {
 }
 
 func (c *cluster) newHeader() history.Header {
-	header := history.Header{Seed: c.options.Seed, Genesis: c.Domain.Genesis, ProofTime: proofTime}
+	header := history.Header{Seed: c.options.Seed, Genesis: c.Domain.Genesis, ProofTime: c.options.getProofTime()}
 	for _, voter := range c.replicas {
 		header.Signers = append(header.Signers, voter.Signer)
 	}
@@ -81,7 +89,7 @@ func (c *cluster) newHeader() history.Header {
 }
 
 // runPhases injects the faults under load, settles some epochs without faults, and reads the final state.
-func (c *cluster) runPhases(ctx context.Context, selected [][]fault) error {
+func (c *cluster) runPhases(ctx context.Context, selected [][]fault, remote *remoteRun) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	w := c.newWorkload()
@@ -94,6 +102,9 @@ func (c *cluster) runPhases(ctx context.Context, selected [][]fault) error {
 	end := time.Now().Add(c.options.Duration)
 	if !c.options.isNewDeployment() {
 		newInjector("upgrade").upgradeProcesses()
+	}
+	if remote != nil {
+		remote.followOperator(newInjector("remote"))
 	}
 	var injectors sync.WaitGroup
 	for index, faults := range selected {

@@ -40,15 +40,23 @@ func TestInvalidOptionsCreateNothing(t *testing.T) {
 	}
 }
 
+func listSelectedKinds(t *testing.T, options Options) []string {
+	schedules, err := selectSchedules(&options)
+	require.NoError(t, err)
+	return listKinds(slices.Concat(schedules...))
+}
+
 func TestSlowMemberFaultsRunOnlyOnRequest(t *testing.T) {
-	listSelected := func(options Options) []string {
-		schedules, err := selectSchedules(&options)
-		require.NoError(t, err)
-		return listKinds(slices.Concat(schedules...))
-	}
-	require.NotContains(t, listSelected(Options{}), "high_latency")
-	require.Subset(t, listSelected(Options{HasSlowMembers: true}), []string{"kill", "high_latency"})
-	require.Equal(t, []string{"high_latency"}, listSelected(Options{FaultKinds: []string{"high_latency"}}))
+	require.NotContains(t, listSelectedKinds(t, Options{}), "high_latency")
+	require.Subset(t, listSelectedKinds(t, Options{HasSlowMembers: true}), []string{"kill", "high_latency"})
+	require.Equal(t, []string{"high_latency"}, listSelectedKinds(t, Options{FaultKinds: []string{"high_latency"}}))
+}
+
+func TestArchiveFaultsRunOnlyOnRequest(t *testing.T) {
+	require.NotContains(t, listSelectedKinds(t, Options{HasSlowMembers: true}), restoreKind)
+	require.Subset(t, listSelectedKinds(t, Options{HasRestores: true}),
+		[]string{"kill", restoreKind, archiveOutageKind})
+	require.Equal(t, []string{restoreKind}, listSelectedKinds(t, Options{FaultKinds: []string{restoreKind}}))
 }
 
 func TestDamageAlwaysChangesUsedBytes(t *testing.T) {

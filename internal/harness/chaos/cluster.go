@@ -47,6 +47,9 @@ type cluster struct {
 	// rollupIndex is the index in rollups of the node that answered last.
 	rollupIndex atomic.Int64
 
+	// firstEventNumber is that of the last restored cluster, or 0.
+	firstEventNumber atomic.Uint64
+
 	governors []*protocol.Signer
 	operator  *pki.Identity
 	admin     replica.Admin
@@ -84,8 +87,13 @@ func openCluster(ctx context.Context, options Options) (*cluster, error) {
 		monitors:  network.GetProcesses(deployment.Monitor),
 	}
 	steps := []func() error{c.loadGovernors, c.addHosts, c.addRollups, c.addBridges, c.redirectClients, c.createClients}
-	if options.isNewDeployment() {
+	if options.isRemote() {
+		steps = slices.Insert(steps, 0, c.placeRemoteVoters)
+	} else if options.isNewDeployment() {
 		steps = slices.Insert(steps, 0, c.prepareNewDeployment)
+	}
+	if options.hasArchive() && !options.isRemote() {
+		steps = append(steps, c.createArchiveDirectory)
 	}
 	for _, prepare := range steps {
 		if err := prepare(); err != nil {
@@ -127,6 +135,9 @@ func (c *cluster) prepareNewDeployment() error {
 }
 
 func (c *cluster) addHosts() error {
+	if c.options.isRemote() {
+		return c.addRemoteHosts()
+	}
 	for _, process := range c.GetProcesses(deployment.Node) {
 		if err := c.addHost(process); err != nil {
 			return err

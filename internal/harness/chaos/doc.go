@@ -88,6 +88,14 @@
 //   - worker_new_ids: The same, but it returns under a new ID after at most 600 ms.
 //   - worker_oversized: Reports with too many bytes, slots or tasks. The executor must end each such stream.
 //
+// With --restores, or if --faults names one of its kinds, the voters write an archive, and one more group hits that.
+//
+//   - restore: All replicas are killed at once under load, and lose their disks. `arbiter restore` rebuilds them from
+//     the archive and both bridges, as the runbook says. The other groups wait meanwhile.
+//   - archive_outage: The archive's directory is unusable, often for longer than the log is retained.
+//
+// With --voter-hosts, the voters run on other machines, and the faults come from outside: see scripts/regions.sh.
+//
 // Disk and clock faults exist only in arbiter-bench, which hosts the replicas of a run itself. --arbiter therefore
 // selects the program of the other services only.
 //

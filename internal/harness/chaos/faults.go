@@ -114,10 +114,15 @@ var workerFaults = []fault{
 	{kind: "worker_false_slots", inject: (*injector).offerFalseSlots, appliesTo: (*Options).hasWorkers},
 }
 
+var archiveFaults = []fault{
+	{kind: restoreKind, inject: (*injector).loseEveryDisk, appliesTo: (*Options).hasArchive, isExclusive: true},
+	{kind: archiveOutageKind, inject: (*injector).failArchive, appliesTo: (*Options).hasArchive},
+}
+
 // A schedule's index selects its random numbers, so a new one goes last.
 var allSchedules = [][]fault{
 	replicaFaults, environmentFaults, agentFaults, sourceFaults, rollupFaults, bridgeFaults, governanceFaults,
-	workerFaults,
+	workerFaults, archiveFaults,
 }
 
 // ListFaultKinds returns the kinds that Options.FaultKinds can select.

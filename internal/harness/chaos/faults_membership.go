@@ -104,9 +104,11 @@ func (c *cluster) addNonVoter(ctx context.Context) error {
 			return err
 		}
 	}
+	return service.WaitUntil(ctx, retryInterval, func() error { return c.addNonVotingMember(ctx) })
+}
+
+func (c *cluster) addNonVotingMember(ctx context.Context) error {
 	member := c.hosts[len(c.replicas)].GetMember()
 	member.IsNonVoting = true
-	return service.WaitUntil(ctx, retryInterval, func() error {
-		return discardResult(c.admin.Add(ctx, member))
-	})
+	return discardResult(c.admin.Add(ctx, member))
 }

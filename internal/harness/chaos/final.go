@@ -164,21 +164,23 @@ func (c *cluster) readFinalStates(ctx context.Context) (err error) {
 		readers.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, finalReadTimeout)
 			defer cancel()
-			return service.WaitUntil(ctx, retryInterval, func() error { return h.readFinalState(ctx) })
+			return service.WaitUntil(ctx, retryInterval, func() error {
+				return h.readFinalState(ctx, protocol.Uint64(c.firstEventNumber.Load()))
+			})
 		})
 	}
 	return errors.Join(err, readers.Wait())
 }
 
-func (h *host) readFinalState(ctx context.Context) error {
-	if !h.IsRunning() {
+func (h *host) readFinalState(ctx context.Context, oldestEvent protocol.Uint64) error {
+	if !h.isRemote && !h.IsRunning() {
 		return service.MarkPermanent(h.DescribeExit())
 	}
 	summary, err := h.client.GetSummary(ctx)
 	if err != nil {
 		return fmt.Errorf("read the final state of %s: %w", h.Name, err)
 	}
-	firstEvent := 1 + summary.EventCount - min(summary.EventCount, finalEventCount)
+	firstEvent := max(oldestEvent, 1+summary.EventCount-min(summary.EventCount, finalEventCount))
 	err = errors.Join(
 		discardResult(client.CollectItems(ctx, h.client.GetRoots, 0)),
 		discardResult(client.CollectItems(ctx, h.client.GetEvents, firstEvent)),

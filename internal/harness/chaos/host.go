@@ -33,6 +33,8 @@ type hostConditions struct {
 // host is the injector's handle on one process that calls RunHost.
 type host struct {
 	*devnet.Process
+	// isRemote means that another machine runs `arbiter node`, and that Process is never started.
+	isRemote bool
 	// recordedAddress is that of the replica's recording proxy, and client makes single attempts on it.
 	recordedAddress string
 	client          *client.Client

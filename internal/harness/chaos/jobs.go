@@ -93,6 +93,7 @@ func (i *injector) checkJobCounts(runs map[int]proverRun) {
 		if err != nil {
 			return err
 		}
+		eliminations = append(eliminations, i.orphanedClaims.listLostEliminations()...)
 		orphaned := i.orphanedClaims.listProposals(i.correctChain.Load())
 		for _, run := range runs {
 			attackerCount := run.countAttackers(eliminations, orphaned)
@@ -138,6 +139,30 @@ type orphanedClaims struct {
 	// pending holds the proposals of each claim until its removal.
 	pending  map[protocol.Hash][]protocol.Event
 	orphaned []protocol.Event
+	// eliminated holds the events since the last restore, and lost the eliminations that an archive lacked.
+	eliminated []protocol.Event
+	lost       []protocol.Elimination
+}
+
+// observeRestore counts every pending claim as orphaned, because the restore has ended the provers' jobs against it.
+func (o *orphanedClaims) observeRestore(lastArchivedEvent protocol.Uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, proposals := range o.pending {
+		o.orphaned = append(o.orphaned, proposals...)
+	}
+	for _, event := range o.eliminated {
+		if event.Number > lastArchivedEvent {
+			o.lost = append(o.lost, protocol.Elimination{Account: event.Account, Epoch: event.Epoch})
+		}
+	}
+	o.eliminated = nil
+}
+
+func (o *orphanedClaims) listLostEliminations() []protocol.Elimination {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.Clone(o.lost)
 }
 
 func (o *orphanedClaims) observeEvent(event protocol.Event) {
@@ -149,6 +174,8 @@ func (o *orphanedClaims) observeEvent(event protocol.Event) {
 	switch event.Kind {
 	case protocol.EventProposed:
 		o.pending[event.ClaimID] = append(o.pending[event.ClaimID], event)
+	case protocol.EventEliminated:
+		o.eliminated = append(o.eliminated, event)
 	case protocol.EventRemoved:
 		for _, id := range event.ClaimIDs {
 			if event.Status == protocol.StatusOrphaned {

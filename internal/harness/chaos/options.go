@@ -1,9 +1,12 @@
 package chaos
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"arbiter/internal/ops/deployment"
@@ -39,6 +42,11 @@ type Options struct {
 	HasSlowMembers bool
 	// WorkerCount is the number of honest workers. Without any, the run has no fault of a worker.
 	WorkerCount int
+	// HasRestores gives the voters an archive, and adds its faults. Naming one of them in FaultKinds does too.
+	HasRestores bool
+	// ArchiveURL is the archive of a run with Remote voters.
+	ArchiveURL string
+	Remote     RemoteOptions
 	// Binary is the arbiter program, which runs every service but the replicas.
 	Binary string
 	// OldBinary, if set, is the arbiter program of the previous version. It creates the deployment and runs every
@@ -68,7 +76,28 @@ func (o *Options) validate() error {
 	if !o.isNewDeployment() && o.hasWorkers() {
 		return errors.New("an upgrade run takes no workers")
 	}
+	if !o.isNewDeployment() && o.hasArchive() {
+		return errors.New("an upgrade run takes no restores")
+	}
+	if o.isRemote() && (len(o.Remote.VoterHosts) != o.ReplicaCount || len(o.FaultKinds) > 0 || o.HasSlowMembers) {
+		return errors.New("voter-hosts needs one host for each of the replicas, and takes no faults")
+	}
+	if o.isRemote() != (o.ArchiveURL != "") || o.isRemote() != (o.Remote.Address != "") ||
+		(!o.isRemote() && o.Remote.RoundTrip != 0) {
+		return errors.New("voter-hosts, address, archive-url and round-trip apply only together")
+	}
 	return config.CheckRange("workers", o.WorkerCount, 0, maxWorkerCount)
+}
+
+func (o *Options) hasArchive() bool {
+	isNamed := func(candidate string) bool { return candidate == restoreKind || candidate == archiveOutageKind }
+	return o.HasRestores || o.isRemote() || slices.ContainsFunc(o.FaultKinds, isNamed)
+}
+
+func (o *Options) getArchiveDirectory() string { return filepath.Join(o.Directory, "archive") }
+
+func (o *Options) getArchiveURL() string {
+	return cmp.Or(o.ArchiveURL, "file://"+o.getArchiveDirectory())
 }
 
 func (o *Options) hasWorkers() bool { return o.WorkerCount > 0 }
@@ -102,5 +131,9 @@ func (o *Options) newDeploymentOptions() deployment.Options {
 	result.Executor.ProofCost = config.Duration(proofCost)
 	result.Prover.Validity = o.provesValidity()
 	result.Bridge.Hold = config.Duration(bridgeHold)
+	if o.hasArchive() {
+		result.Node.ArchiveURL = o.getArchiveURL()
+		result.Node.ArchiveSnapshotInterval = config.Duration(archiveSnapshotInterval)
+	}
 	return result
 }

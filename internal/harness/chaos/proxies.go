@@ -33,7 +33,11 @@ func replaceInConfig(process *devnet.Process, old, replacement string) error {
 
 // serveHTTP serves handler until the cluster closes.
 func (c *cluster) serveHTTP(handler http.Handler) (address string, err error) {
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", anyLoopbackPort)
+	return c.serveHTTPAt(anyLoopbackPort, handler)
+}
+
+func (c *cluster) serveHTTPAt(listenAddress string, handler http.Handler) (address string, err error) {
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", listenAddress)
 	if err != nil {
 		return "", err
 	}
@@ -70,13 +74,9 @@ func (c *cluster) insertPeerLinks(process *devnet.Process) (map[string]*tcpproxy
 }
 
 func (c *cluster) addHost(process *devnet.Process) (err error) {
-	h := &host{Process: process}
+	h := &host{Process: process, isRemote: c.options.isRemote()}
 	c.hosts = append(c.hosts, h)
 	h.recordedAddress, err = c.serveHTTP(c.recorder.NewProxy(process.Name, process.RPCAddress))
-	if err != nil {
-		return err
-	}
-	h.links, err = c.insertPeerLinks(process)
 	if err != nil {
 		return err
 	}
@@ -86,6 +86,13 @@ func (c *cluster) addHost(process *devnet.Process) (err error) {
 	}
 	c.addCleanup(recorded.Close)
 	h.client = recorded.SingleAttempt(0)
+	if h.isRemote {
+		return nil
+	}
+	h.links, err = c.insertPeerLinks(process)
+	if err != nil {
+		return err
+	}
 	return h.updateConditions(func(conditions *hostConditions) {
 		conditions.Disk = healthyDisk
 		if c.hasShortRetention() {
@@ -100,7 +107,7 @@ func (c *cluster) redirectClients() error {
 	processes := c.GetProcesses(
 		deployment.Rollup, deployment.Proposer, deployment.Prover, deployment.Monitor, deployment.Bridge)
 	for offset, process := range processes {
-		for index, configured := range c.replicas {
+		for index, configured := range c.GetInstances(deployment.Node)[:len(c.replicas)] {
 			target := c.replicas[(index+offset)%len(c.replicas)]
 			address := cmp.Or(configured.PrivateAddress, configured.RPCAddress)
 			if err := c.redirectClient(process, address, target); err != nil {

@@ -164,15 +164,28 @@ func (w *workload) followRoots(ctx context.Context) error {
 	return nil
 }
 
+// followEvents starts again only if a restore has made its cursor expire.
 func (w *workload) followEvents(ctx context.Context) error {
-	for update, err := range w.Client.StreamEvents(ctx, 1) {
+	for first := protocol.Uint64(1); ; {
+		err := w.followEventsFrom(ctx, first)
+		restoredFirst := protocol.Uint64(w.firstEventNumber.Load())
+		if protocol.GetReason(err) != protocol.ReasonCursorExpired || restoredFirst <= first {
+			return err
+		}
+		first = restoredFirst
+	}
+}
+
+func (w *workload) followEventsFrom(ctx context.Context, first protocol.Uint64) error {
+	session := fmt.Sprintf("StreamEvents from %d", first)
+	for update, err := range w.Client.StreamEvents(ctx, first) {
 		if err != nil {
 			return err
 		}
 		for _, event := range update.Items {
 			w.lastEvents.Store(event.Kind, event)
 			w.orphanedClaims.observeEvent(event)
-			w.recordDelivery(history.Delivery{Session: "StreamEvents", Cursor: new(protocol.Uint64(1)), Event: &event})
+			w.recordDelivery(history.Delivery{Session: session, Cursor: &first, Event: &event})
 		}
 	}
 	return nil

@@ -34,6 +34,9 @@ type checker struct {
 	// lastSummary is the final state, from a call that started at lastSummaryStart.
 	lastSummary      protocol.Summary
 	lastSummaryStart time.Duration
+	// restores are in the order of time. The model's events start at firstEventNumber, after the last replayed one.
+	restores         []*restoreState
+	firstEventNumber protocol.Uint64
 }
 
 func newChecker(header Header, domain *protocol.Domain) *checker {
@@ -44,7 +47,7 @@ func newChecker(header Header, domain *protocol.Domain) *checker {
 		lists:  newLists(),
 		report: Report{
 			Violations: []Violation{}, FaultsInjected: map[string]int{}, Rejections: map[protocol.Reason]int{},
-			Margins: map[TimeCheck]Margin{},
+			Margins: map[TimeCheck]Margin{}, MaxResumeMsByFault: map[string]int64{},
 		},
 		violationCounts: map[Promise]int{},
 		periods:         map[PeriodKind][]Period{},
@@ -63,6 +66,7 @@ func Check(history *History) (Report, error) {
 		return Report{}, err
 	}
 	c := newChecker(history.Header, domain)
+	c.indexRestores(history.Records)
 	c.indexRecords(history.Records)
 	c.indexInternalCommands()
 	c.checkDurability()
@@ -71,7 +75,7 @@ func Check(history *History) (Report, error) {
 	if c.checkCompleteness() && c.replaySubmissions() {
 		c.checkRoots()
 		c.checkLedgerLists()
-		c.checkEvents()
+		c.checkEvents(c.listEvents(c.firstEventNumber, c.lastSummary.EventCount), false)
 		c.checkReleases()
 		c.checkBatches()
 		c.checkRuleVersion()
@@ -82,6 +86,7 @@ func Check(history *History) (Report, error) {
 	c.checkWithdrawals()
 	c.checkLoad()
 	c.checkWindows()
+	c.reportRestores()
 	c.report.AcknowledgedWrites = len(c.acknowledged)
 	c.report.ResolvedEpochs = int(c.model.getResolvedEpoch())
 	c.report.Eliminations = len(c.model.eliminations)
@@ -99,7 +104,9 @@ func (c *checker) indexRecords(records []Record) {
 		case record.Call != nil:
 			calls = append(calls, record.Call)
 		case record.Delivery != nil:
-			c.indexDelivery(record.Delivery)
+			if !c.isLostEvent(record.Delivery) {
+				c.indexDelivery(record.Delivery)
+			}
 		case record.Period != nil:
 			c.periods[record.Period.Kind] = append(c.periods[record.Period.Kind], *record.Period)
 		case record.Reference != nil:
@@ -122,7 +129,13 @@ func (c *checker) indexRecords(records []Record) {
 	}
 	slices.SortStableFunc(calls, func(a, b *Call) int { return cmp.Compare(a.End, b.End) })
 	for _, call := range calls {
-		if err := c.indexCall(call); err != nil {
+		var err error
+		if restore := c.findLossWindow(call.End); restore != nil {
+			err = c.indexCallInLossWindow(call, restore)
+		} else {
+			err = c.indexCall(call)
+		}
+		if err != nil {
 			c.reportViolation(PromiseCompleteHistory, "cannot decode %s: %v", call, err)
 		}
 	}

@@ -47,6 +47,10 @@ func (c *checker) checkDelays() {
 		}
 	}
 	for _, seal := range seals {
+		if restore := d.findLastRestore(seal); restore != nil {
+			d.checkDelayAfterRestore(seal, restore)
+			continue
+		}
 		d.checkProposalDelay(seal, d.findProposalFrom(seal.Epoch, seal))
 		// A revocation as compromised orphans the claim, which the agents must then propose again.
 		opening := seal
@@ -61,6 +65,36 @@ func (c *checker) checkDelays() {
 			d.checkProposalDelay(opening, proposal)
 		}
 		d.checkResolutionDelay(seal, proposal)
+	}
+}
+
+// findLastRestore returns nil unless the epoch of seal was pending in an archive that was restored.
+func (d *delayChecker) findLastRestore(seal protocol.Result) *restoreState {
+	for _, restore := range slices.Backward(d.restores) {
+		if seal.Sequence <= restore.Archived.SubmissionCount && seal.Epoch > restore.Archived.ResolvedEpoch {
+			return restore
+		}
+	}
+	return nil
+}
+
+// checkDelayAfterRestore is checkProposalDelay and checkResolutionDelay from the start of the restored voters, because
+// a restore starts the windows again, and can orphan the honest claim.
+func (d *delayChecker) checkDelayAfterRestore(seal protocol.Result, restore *restoreState) {
+	end := d.roots.items[seal.Epoch].firstSeen
+	if end < restore.RestoredAt {
+		return
+	}
+	opening := seal
+	opening.Sequence = restore.Restored.SubmissionCount
+	window, attackers := d.inspectPendingEpochs(opening)
+	delay := d.measureCounted(restore.StartedAt, end)
+	limit := ResumeLimit + window + time.Duration(1+max(1, len(attackers)))*d.header.ProofTime
+	d.recordMargin(CheckDeliveryAfterRestore, restore.StartedAt, delay, limit)
+	if delay > limit {
+		d.reportViolation(PromiseDelayBound,
+			"epoch %d was restored at %s and delivered at %s: %s outside outages, limit %s for %d attackers",
+			seal.Epoch, restore.StartedAt, end, delay, limit, len(attackers))
 	}
 }
 

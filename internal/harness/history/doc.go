@@ -52,5 +52,10 @@
 // attackers that were still bonded. In real time it ends when a client has the certified root, and N counts all
 // attackers of the epochs that were pending, and at least one.
 //
+// A restore from the archive may lack the last second before the loss of the voters. Every response before that second
+// is checked in full against the restored history. Of those in it, the roots, the recorded payouts and the archived
+// acknowledgements are. The model repeats the restore, and its state must equal the restore's report before and after.
+// Epochs that were pending then get W + N x P from the restored start, and the time for a proposal during a fault.
+//
 // No check requires a log entry every 100 ms while a claim is pending.
 package history

@@ -12,8 +12,8 @@ import (
 )
 
 // Version is the version of the file format that Write produces. Version 2 adds the record kinds Withdrawal,
-// BridgeClaim, BridgeBalance, Junk, Receipt and WorkerTasks, and optional header fields. It changes nothing that
-// version 1 has.
+// BridgeClaim, BridgeBalance, Junk, Receipt, WorkerTasks and Restore, and optional header fields. It changes nothing
+// that version 1 has.
 const Version = 2
 
 // History is the record of one run. Times are nanoseconds of one monotonic clock since the start of the run.
@@ -69,6 +69,7 @@ type Record struct {
 	BridgeBalance *BridgeBalance `json:"bridgeBalance,omitempty"`
 	Receipt       *Receipt       `json:"receipt,omitempty"`
 	WorkerTasks   *WorkerTasks   `json:"workerTasks,omitempty"`
+	Restore       *Restore       `json:"restore,omitempty"`
 	// Junk is the achieved number of junk messages a minute. The messages themselves are not recorded, so one that
 	// takes effect is reported as a submission that no client sent.
 	Junk int `json:"junk,omitempty"`

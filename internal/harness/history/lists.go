@@ -17,6 +17,26 @@ type observedList[T any] struct {
 	items    map[protocol.Uint64]observation[T]
 	// paged holds the numbers that were in a page of the list, as opposed to another kind of response.
 	paged map[protocol.Uint64]bool
+	// gaps are the ranges in which a restore may have left numbers without an item.
+	gaps []gap
+}
+
+type gap struct{ first, last protocol.Uint64 }
+
+// isMissing reports whether a gap explains the absence of number.
+func (l observedList[T]) isMissing(number protocol.Uint64) bool {
+	_, isObserved := l.items[number]
+	return !isObserved && l.skipGap(number) != number
+}
+
+// skipGap returns the first number after the gap that contains number, or else number.
+func (l observedList[T]) skipGap(number protocol.Uint64) protocol.Uint64 {
+	for _, skipped := range l.gaps {
+		if skipped.first <= number && number <= skipped.last {
+			number = skipped.last + 1
+		}
+	}
+	return number
 }
 
 type observation[T any] struct {
@@ -39,7 +59,7 @@ type lists struct {
 }
 
 func newObservedList[T any](itemName string, promise Promise) observedList[T] {
-	return observedList[T]{itemName, promise, map[protocol.Uint64]observation[T]{}, map[protocol.Uint64]bool{}}
+	return observedList[T]{itemName, promise, map[protocol.Uint64]observation[T]{}, map[protocol.Uint64]bool{}, nil}
 }
 
 func newLists() lists {
@@ -78,7 +98,7 @@ func (l observedList[T]) listValues() []T {
 
 // checkNumbers requires that exactly the numbers from first to last were observed.
 func (l observedList[T]) checkNumbers(c *checker, first, last protocol.Uint64) bool {
-	for number := first; number <= last; number++ {
+	for number := l.skipGap(first); number <= last; number = l.skipGap(number + 1) {
 		if _, ok := l.items[number]; !ok {
 			c.reportViolation(
 				PromiseCompleteHistory,
@@ -116,12 +136,20 @@ func (c *checker) checkCompleteness() bool {
 		return false
 	}
 	// Acknowledgements alone can fill c.results, but do not show that the cluster kept the submissions.
-	if pagedCount := protocol.Uint64(len(c.results.paged)); pagedCount < last.SubmissionCount {
+	expectedCount := last.SubmissionCount
+	for _, skipped := range c.results.gaps {
+		for number := skipped.first; number <= skipped.last; number++ {
+			if c.results.isMissing(number) {
+				expectedCount--
+			}
+		}
+	}
+	if pagedCount := protocol.Uint64(len(c.results.paged)); pagedCount < expectedCount {
 		c.reportViolation(
 			PromiseCompleteHistory,
 			"pages of the list of submissions held %d items, expected %d",
 			pagedCount,
-			last.SubmissionCount,
+			expectedCount,
 		)
 	}
 	return !slices.Contains([]bool{

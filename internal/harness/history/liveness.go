@@ -28,6 +28,12 @@ func (c *checker) checkResumption() {
 				c.report.MaxResumeMs = duration.Milliseconds()
 				c.report.MaxResumeStartMs = part.Start.Milliseconds()
 			}
+			for _, fault := range c.periods[PeriodFault] {
+				if fault.Start < part.End && part.Start < fault.End {
+					longest := c.report.MaxResumeMsByFault
+					longest[fault.Fault] = max(longest[fault.Fault], duration.Milliseconds())
+				}
+			}
 			if duration > ResumeLimit && part.Start >= reportedUntil {
 				reportedUntil = part.End
 				c.reportViolation(

@@ -7,11 +7,12 @@ type TimeCheck string
 
 // The time checks.
 const (
-	CheckProposal            TimeCheck = "honest_proposal"
-	CheckProposalDuringFault TimeCheck = "honest_proposal_during_fault"
-	CheckDelivery            TimeCheck = "delay_bound"
-	CheckResolution          TimeCheck = "delay_bound_in_arbiter_time"
-	CheckResumption          TimeCheck = "resumption"
+	CheckProposal             TimeCheck = "honest_proposal"
+	CheckProposalDuringFault  TimeCheck = "honest_proposal_during_fault"
+	CheckDelivery             TimeCheck = "delay_bound"
+	CheckResolution           TimeCheck = "delay_bound_in_arbiter_time"
+	CheckDeliveryAfterRestore TimeCheck = "delay_bound_after_restore"
+	CheckResumption           TimeCheck = "resumption"
 )
 
 // Margin describes the measurement of a TimeCheck that came closest to its limit, or exceeded it by the most.

@@ -37,6 +37,9 @@ type model struct {
 	// events are in the form that normalizeEvents gives.
 	events []protocol.Event
 
+	// versionOffset is added to the version of each account that exists. Only a restore raises it.
+	versionOffset protocol.Uint64
+
 	governanceState
 	bridge         protocol.BridgeState
 	releases       []protocol.ReleaseRecord
@@ -126,6 +129,13 @@ func (m *model) getAccount(address protocol.Address) *account {
 	return m.accounts[address]
 }
 
+func (m *model) getVersion(state *account) protocol.Uint64 {
+	if state.version == 0 {
+		return 0
+	}
+	return m.versionOffset + state.version
+}
+
 func (m *model) getResolvedEpoch() protocol.Uint64 { return protocol.Uint64(len(m.resolved) - 1) }
 
 // isRetry reports whether a submission gets its earlier result.
@@ -155,7 +165,7 @@ func (m *model) listConvicted(proof *protocol.ProveFault) []*claim {
 func (m *model) describeAccount(address protocol.Address, actual protocol.Account) protocol.Account {
 	state := m.getAccount(address)
 	expected := protocol.Account{
-		Address: address, Balance: state.balance, Version: state.version, Eliminated: state.eliminated,
+		Address: address, Balance: state.balance, Version: m.getVersion(state), Eliminated: state.eliminated,
 		PendingProposals: protocol.Uint64(len(state.proposals)),
 	}
 	if state.eliminated {

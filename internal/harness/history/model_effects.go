@@ -82,15 +82,20 @@ func (m *model) createClaim(s protocol.Identified) {
 	created := &claim{
 		id: s.ClaimID, parent: parent, epoch: parent.epoch + 1, checkpoints: s.Propose.Checkpoints,
 		status: protocol.StatusPending, children: claimSet{}, markedChildren: claimSet{},
-		windowMs:   m.parameters.WindowMs,
-		deadlineMs: m.nowMs + m.parameters.WindowMs, fallbackDeadlineMs: m.nowMs + m.parameters.FallbackWindowMs,
 	}
-	if !m.hasTwoWindows() {
-		created.fallbackDeadlineMs = created.deadlineMs
-	}
+	m.startWindows(created)
 	m.claims[created.id] = created
 	m.pending[created] = true
 	parent.children[created] = true
+}
+
+func (m *model) startWindows(pending *claim) {
+	pending.windowMs = m.parameters.WindowMs
+	pending.deadlineMs = m.nowMs + m.parameters.WindowMs
+	pending.fallbackDeadlineMs = pending.deadlineMs
+	if m.hasTwoWindows() {
+		pending.fallbackDeadlineMs = m.nowMs + m.parameters.FallbackWindowMs
+	}
 }
 
 func (m *model) applyPropose(s protocol.Identified) *claim {

@@ -144,7 +144,7 @@ func (m *model) findAnswer(s protocol.Identified, timeMs protocol.Uint64) protoc
 	}
 	expiryMs, hasExpiry := m.getExpiryMs(s.Submission)
 	isFutureWithdrawal := s.Withdraw != nil && m.ruleVersion >= protocol.RuleVersion5 &&
-		s.Withdraw.Version > m.getAccount(s.Sender).version && s.Withdraw.Version < 1<<63
+		s.Withdraw.Version > m.getVersion(m.getAccount(s.Sender)) && s.Withdraw.Version < 1<<63
 	if isFutureWithdrawal || hasExpiry && timeMs <= expiryMs {
 		return protocol.ReasonOutcomeUnknown
 	}
@@ -194,7 +194,7 @@ func (m *model) checkWithdraw(s protocol.Identified) protocol.Reason {
 		return protocol.ReasonProposalsPending
 	case sender.balance.IsZero():
 		return protocol.ReasonNoBalance
-	case sender.version != s.Withdraw.Version:
+	case m.getVersion(sender) != s.Withdraw.Version:
 		return protocol.ReasonStaleVersion
 	}
 	return ""

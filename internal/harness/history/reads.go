@@ -138,7 +138,9 @@ func (c *checker) indexRoots(call *Call, page protocol.Page[protocol.Root]) erro
 }
 
 func (c *checker) indexStatus(call *Call, status protocol.Status) error {
-	c.stateHashes.observeItem(c, status.AppliedIndex, status.StateHash, call.Replica, call.End)
+	// A restored cluster counts its entries from 1.
+	index := protocol.Uint64(c.countRestoresBefore(call.End))<<48 + status.AppliedIndex
+	c.stateHashes.observeItem(c, index, status.StateHash, call.Replica, call.End)
 	return nil
 }
 
@@ -231,6 +233,9 @@ func (l observedList[T]) indexPage(
 	}
 	next := max(cursor, 1)
 	for _, item := range page.Items {
+		if next < getNumber(item) && getNumber(item) <= l.skipGap(next) {
+			next = getNumber(item)
+		}
 		if getNumber(item) != next {
 			c.reportViolation(l.promise, "%s has %s %d, expected %d", call, l.itemName, getNumber(item), next)
 		}
@@ -241,7 +246,7 @@ func (l observedList[T]) indexPage(
 	if page.Next == nil && getModelLength != nil {
 		c.addRead(call, func() bool {
 			length := protocol.Uint64(getModelLength())
-			return length == next-1 || length < next && len(page.Items) == 0
+			return length >= next-1 && length < l.skipGap(next) || length < next && len(page.Items) == 0
 		})
 	}
 	return nil

@@ -36,6 +36,9 @@ func (o observation[T]) describeFirstRead() *Call {
 func (c *checker) replaySubmissions() bool {
 	// Streams and local reads can be late, but must show nothing before it exists.
 	for epoch, root := range c.roots.items {
+		if c.findLossWindow(root.firstSeen) != nil {
+			continue // The restored cluster may resolve it again.
+		}
 		c.addOperation(
 			root.describeFirstRead(),
 			PromiseOneRoot,
@@ -47,6 +50,7 @@ func (c *checker) replaySubmissions() bool {
 	}
 	slices.SortStableFunc(c.operations, func(a, b operation) int { return cmp.Compare(a.Start, b.Start) })
 	entryTimes := c.listEntryTimes()
+	restores := c.restores
 	advanceTime := func(timeMs protocol.Uint64) {
 		for len(entryTimes) > 0 && entryTimes[0] < timeMs {
 			c.applyEntryTime(entryTimes[0])
@@ -54,7 +58,22 @@ func (c *checker) replaySubmissions() bool {
 		}
 		c.applyEntryTime(timeMs)
 	}
+	// replayRestores applies those whose archive ends before sequence.
+	replayRestores := func(sequence protocol.Uint64) bool {
+		for ; len(restores) > 0 && restores[0].Archived.SubmissionCount < sequence; restores = restores[1:] {
+			if advanceTime(restores[0].Archived.NowMs); !c.replayRestore(restores[0]) {
+				return false
+			}
+		}
+		return true
+	}
 	for _, result := range c.results.listValues() {
+		if !replayRestores(result.Sequence) {
+			return false
+		}
+		if result.Sequence <= c.model.sequence {
+			continue // The restore has applied it.
+		}
 		if result.TimeMs < c.model.nowMs {
 			c.reportViolation(
 				PromiseWindow,
@@ -68,6 +87,9 @@ func (c *checker) replaySubmissions() bool {
 		if !c.replaySubmission(result) {
 			return false
 		}
+	}
+	if !replayRestores(c.lastSummary.SubmissionCount + 1) {
+		return false
 	}
 	advanceTime(c.lastSummary.NowMs)
 	c.failOperationsBefore(never)

@@ -78,6 +78,9 @@ type Report struct {
 	StarvedMs int64 `json:"starvedMs"`
 	// RuleVersion is the version in force at the end.
 	RuleVersion int `json:"ruleVersion"`
+	// MaxResumeMsByFault is MaxResumeMs for the stalls that overlap each kind of fault.
+	MaxResumeMsByFault map[string]int64 `json:"maxResumeMsByFault"`
+	Restores           []RestoreOutcome `json:"restores,omitempty"`
 	// Rejections counts the calls with each final rejection.
 	Rejections map[protocol.Reason]int `json:"rejections"`
 	Load

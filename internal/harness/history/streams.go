@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"arbiter/protocol"
@@ -61,9 +62,14 @@ func (c *checker) observeRoot(root protocol.Root, source string, seen time.Durat
 	c.roots.observeItem(c, root.Epoch, root, source, seen)
 }
 
-// checkEvents requires one event for each change that the model made.
-func (c *checker) checkEvents() {
-	events := c.events.listValues()
+func (c *checker) listEvents(first, last protocol.Uint64) []protocol.Event {
+	return slices.DeleteFunc(c.events.listValues(), func(event protocol.Event) bool {
+		return event.Number < first || event.Number > last
+	})
+}
+
+// checkEvents requires one event for each change that the model made. isTruncated permits the absence of some.
+func (c *checker) checkEvents(events []protocol.Event, isTruncated bool) {
 	for _, event := range events {
 		if event.Kind == protocol.EventResolved && event.Epoch <= c.model.getResolvedEpoch() {
 			if earliestMs := c.model.resolved[event.Epoch].resolvedMs; event.TimeMs < earliestMs {
@@ -76,7 +82,18 @@ func (c *checker) checkEvents() {
 			c.reportViolation(PromiseStreams, "%s differs from %s", formatJSON(event), formatJSON(payout))
 		}
 	}
-	compareMultisets(c, PromiseStreams, normalizeEvents(events), c.model.events)
+	actual, expected := normalizeEvents(events), c.model.events
+	if isTruncated {
+		deliveredCounts := map[string]int{}
+		for _, event := range actual {
+			deliveredCounts[formatJSON(event)]++
+		}
+		expected = slices.DeleteFunc(expected, func(event protocol.Event) bool {
+			deliveredCounts[formatJSON(event)]--
+			return deliveredCounts[formatJSON(event)] < 0
+		})
+	}
+	compareMultisets(c, PromiseStreams, actual, expected)
 }
 
 // normalizeEvents removes what the rules do not determine: numbers, times, and how claims are grouped into events.

@@ -30,7 +30,7 @@ func (c *checker) listClockSamples() (samples []clockSample) {
 		)
 	}
 	for _, resolved := range c.model.resolved[1:] {
-		if root, ok := c.roots.items[resolved.epoch]; ok {
+		if root, ok := c.roots.items[resolved.epoch]; ok && c.findLossWindow(root.firstSeen) == nil {
 			samples = append(samples, clockSample{resolved.resolvedSequence, resolved.resolvedMs, 0, root.firstSeen})
 		}
 	}

@@ -78,6 +78,8 @@ type RestoreReport struct {
 	// Actions and RevokedCertificates are those of the restored state.
 	Actions             []protocol.GovernanceRecord `json:"actions,omitempty"`
 	RevokedCertificates []protocol.Hash             `json:"revokedCertificates,omitempty"`
+	// FirstEventNumber is the lowest event cursor that has not expired.
+	FirstEventNumber protocol.Uint64 `json:"firstEventNumber"`
 	// ReopenedEpoch is the first epoch that only log entries which may be uncommitted had resolved, or 0.
 	ReopenedEpoch protocol.Uint64 `json:"reopenedEpoch,omitzero"`
 	// RequiresOldHosts means that a majority of the members must start on the hosts of their predecessors.
@@ -187,7 +189,7 @@ func (s *source) reconcileState(
 	if err := machine.Reconcile(&record, numberOffset, options.Notices...); err != nil {
 		return report, nil, s.explainConflict(err)
 	}
-	report.Restored = machine.Summary()
+	report.Restored, report.FirstEventNumber = machine.Summary(), numberOffset+1
 	report.Actions = appendRemainingItems(nil, plan.Archive.GetGovernance)
 	for _, path := range options.ActionPaths {
 		if err := governance.CheckPreviousActionInHistory(report.Actions, options.Domain, path); err != nil {

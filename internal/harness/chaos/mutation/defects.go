@@ -70,6 +70,10 @@ var defects = []defect{
 			ignoreRollbacks,
 		},
 	},
+	{"archive-trails", "restore", history.PromiseDurability, []substitution{
+		{"internal/node/archive/log_writer.go", "func getDelay(view View) time.Duration {",
+			"$0 return 4 * time.Second;"},
+	}},
 	{"endorsement-ignored", "agents_disconnected", history.PromiseCorrectRoot, []substitution{
 		{"internal/tournament/resolve.go", "return c.fallbackDeadlineMs", "return c.deadlineMs"},
 	}},
