@@ -37,6 +37,13 @@ func newTimelineOptions() deployment.Options {
 	return options
 }
 
+// newProvingOptions has one replica, so that the executor's slot gets a whole core.
+func newProvingOptions() deployment.Options {
+	options := newTimelineOptions()
+	options.Counts[deployment.Node] = 1
+	return options
+}
+
 var timelineServices = []deployment.Service{
 	deployment.Node, deployment.Rollup, deployment.Executor, deployment.Prover, deployment.Bridge,
 }
@@ -137,7 +144,7 @@ func (h *harness) attackNextEpoch(genesis protocol.Summary) protocol.Uint64 {
 }
 
 func TestTimelineBlamesTooFewSlots(t *testing.T) {
-	h := startHarness(t, newTimelineOptions(), deployment.Node)
+	h := startHarness(t, newProvingOptions(), deployment.Node)
 	genesis := h.getSummary()
 	require.NoError(t, h.Start(h.ctx, timelineServices...))
 	epoch := h.attackNextEpoch(genesis)
@@ -174,7 +181,7 @@ func throttleProcess(t *testing.T, process *devnet.Process) {
 
 func TestTimelineBlamesASlowWorker(t *testing.T) {
 	const slotCount = 12
-	h := startHarness(t, newTimelineOptions(), deployment.Node)
+	h := startHarness(t, newProvingOptions(), deployment.Node)
 	genesis := h.getSummary()
 	require.NoError(t, h.Start(h.ctx, timelineServices...))
 	require.NoError(t, h.StartWorkers(h.ctx, 1, slotCount))

@@ -30,6 +30,8 @@ const (
 	// Each message counts as snapshotOverhead bytes more.
 	maxUploadRate    = 4 << 20
 	snapshotOverhead = 256
+	// acknowledgementTimeout is how long a worker waits for an executor before it sends its records to the next.
+	acknowledgementTimeout = 2 * time.Second
 	// finalUploadTimeout is the longest time by which the last records delay a worker's exit.
 	finalUploadTimeout = time.Second
 )
@@ -52,7 +54,7 @@ func (s recordsService) Upload(stream workerpb.Records_UploadServer) error {
 	for {
 		message, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
-			return stream.SendAndClose(&workerpb.UploadResponse{})
+			return nil
 		} else if err != nil {
 			return err
 		}
@@ -64,6 +66,9 @@ func (s recordsService) Upload(stream workerpb.Records_UploadServer) error {
 		}
 		if err != nil {
 			return status.Errorf(codes.InvalidArgument, "invalid snapshot: %.200s", err)
+		}
+		if err := stream.Send(&workerpb.UploadResponse{}); err != nil {
+			return err
 		}
 	}
 }
@@ -81,12 +86,12 @@ func (s recordsService) decodeSnapshot(ctx context.Context, encoded []byte) (sna
 	return snapshot, wire.CheckID(snapshot.Worker)
 }
 
-// recordUploader sends each of a worker's records to at most one executor.
+// recordUploader sends each of a worker's records until an executor has acknowledged it. So two executors can get it.
 type recordUploader struct {
 	id        string
 	slotCount int
 	records   *tasklog.Log
-	// sentCount is the number of records that have been sent or lost.
+	// sentCount is the number of records that have been acknowledged, or that the log has dropped.
 	sentCount uint64
 }
 
@@ -96,28 +101,37 @@ func (u *recordUploader) run(ctx context.Context, executors []*grpc.ClientConn) 
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalUploadTimeout, cancel) })()
 	for index := rand.IntN(len(executors)); ctx.Err() == nil; index++ {
-		client := workerpb.NewRecordsClient(executors[index%len(executors)])
-		if stream, err := client.Upload(streamContext); err == nil {
-			u.sendSnapshots(ctx, stream)
-			_, _ = stream.CloseAndRecv() // The stream for the tasks reports why an executor is unusable.
-		}
+		// The stream for the tasks reports why an executor is unusable.
+		u.sendSnapshots(ctx, streamContext, workerpb.NewRecordsClient(executors[index%len(executors)]))
 		service.Sleep(ctx, uploadInterval)
 	}
 }
 
-func (u *recordUploader) sendSnapshots(ctx context.Context, stream workerpb.Records_UploadClient) {
+// sendSnapshots returns when the executor fails or is silent, or when ctx has ended and all records are acknowledged.
+func (u *recordUploader) sendSnapshots(ctx, streamContext context.Context, client workerpb.RecordsClient) {
+	streamContext, cancel := context.WithCancel(streamContext)
+	defer cancel()
+	timeout := time.AfterFunc(acknowledgementTimeout, cancel)
+	defer timeout.Stop()
+	stream, err := client.Upload(streamContext)
+	if err != nil {
+		return
+	}
 	for {
 		isLast := ctx.Err() != nil
-		records, addedCount := u.records.ListRecords(u.sentCount)
-		batch := records[:min(len(records), tasklog.MaxUploadedRecords)]
+		batch, nextCount := u.records.ListPage(u.sentCount, tasklog.MaxUploadedRecords)
 		encoded, err := json.Marshal(tasklog.Snapshot{
 			Worker: u.id, SlotCount: u.slotCount, Counters: tasklog.ReadCounters(), Time: time.Now(), Records: batch,
 		})
+		timeout.Reset(acknowledgementTimeout)
 		if err != nil || stream.Send(&workerpb.Snapshot{Json: encoded}) != nil {
 			return
 		}
-		u.sentCount = addedCount - uint64(len(records)-len(batch))
-		if len(batch) == len(records) {
+		if _, err := stream.Recv(); err != nil {
+			return
+		}
+		timeout.Stop()
+		if u.sentCount = nextCount; len(batch) < tasklog.MaxUploadedRecords {
 			if isLast {
 				return
 			}

@@ -19,11 +19,11 @@ import (
 	"arbiter/internal/platform/tasklog"
 )
 
-func serveInbox(t *testing.T, inbox *tasklog.Inbox) *grpc.ClientConn {
+func serveRecords(t *testing.T, records workerpb.RecordsServer) *grpc.ClientConn {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
-	workerpb.RegisterRecordsServer(server, newRecordsService(inbox))
+	workerpb.RegisterRecordsServer(server, records)
 	go server.Serve(listener) //nolint:errcheck // It returns when the server is stopped.
 	t.Cleanup(server.Stop)
 	connection, err := grpc.NewClient(listener.Addr().String(),
@@ -45,15 +45,12 @@ func TestUploadDeliversEachOfTheLargestRecordsOnce(t *testing.T) {
 			DataAt: longest, EndedAt: longest, CPUTime: math.MaxInt64, Outcome: tasklog.OutcomeCancelled,
 		})
 	}
-	stream, err := workerpb.NewRecordsClient(serveInbox(t, inbox)).Upload(t.Context())
-	require.NoError(t, err)
+	client := workerpb.NewRecordsClient(serveRecords(t, newRecordsService(inbox)))
 	stopped, cancel := context.WithCancel(t.Context())
 	cancel()
 	uploader := recordUploader{id: strings.Repeat("a", 80), slotCount: 1, records: records}
-	uploader.sendSnapshots(stopped, stream)
-	uploader.sendSnapshots(stopped, stream)
-	_, err = stream.CloseAndRecv()
-	require.NoError(t, err)
+	uploader.sendSnapshots(stopped, t.Context(), client)
+	uploader.sendSnapshots(stopped, t.Context(), client)
 	received := inbox.GetSnapshot(tasklog.InboxCursor{}).Records
 	require.Len(t, received, recordCount)
 	for index, record := range received {
@@ -61,10 +58,32 @@ func TestUploadDeliversEachOfTheLargestRecordsOnce(t *testing.T) {
 	}
 }
 
+// frozenExecutor accepts a stream, and then reads nothing.
+type frozenExecutor struct {
+	workerpb.UnimplementedRecordsServer
+}
+
+func (frozenExecutor) Upload(stream workerpb.Records_UploadServer) error {
+	<-stream.Context().Done()
+	return nil
+}
+
+func TestRecordsThatAFrozenExecutorGotReachTheNext(t *testing.T) {
+	t.Parallel()
+	inbox, records := new(tasklog.Inbox), tasklog.New()
+	records.Add(tasklog.Record{Epoch: 7})
+	uploader := recordUploader{id: "a", slotCount: 1, records: records}
+	uploader.sendSnapshots(t.Context(), t.Context(), workerpb.NewRecordsClient(serveRecords(t, frozenExecutor{})))
+	stopped, cancel := context.WithCancel(t.Context())
+	cancel()
+	uploader.sendSnapshots(stopped, t.Context(), workerpb.NewRecordsClient(serveRecords(t, newRecordsService(inbox))))
+	require.Equal(t, []tasklog.Record{{Epoch: 7, Worker: "a"}}, inbox.GetSnapshot(tasklog.InboxCursor{}).Records)
+}
+
 func TestInvalidSnapshotEndsItsUpload(t *testing.T) {
 	t.Parallel()
 	inbox := new(tasklog.Inbox)
-	client := workerpb.NewRecordsClient(serveInbox(t, inbox))
+	client := workerpb.NewRecordsClient(serveRecords(t, newRecordsService(inbox)))
 	for name, encoded := range map[string]string{
 		"truncated":         `{"worker": "a"`,
 		"control character": `{"worker": "a\u001b"}`,
@@ -73,7 +92,7 @@ func TestInvalidSnapshotEndsItsUpload(t *testing.T) {
 		stream, err := client.Upload(t.Context())
 		require.NoError(t, err)
 		require.NoError(t, stream.Send(&workerpb.Snapshot{Json: []byte(encoded)}))
-		_, err = stream.CloseAndRecv()
+		_, err = stream.Recv()
 		require.Equal(t, codes.InvalidArgument, status.Code(err), name)
 	}
 	require.Zero(t, inbox.GetSnapshot(tasklog.InboxCursor{}).InboxCursor)

@@ -40,6 +40,12 @@ var phaseRules = map[PhaseName]phaseRule{
 	PhasePayment:     {[]Service{ServiceMajority, ServiceBridge, ServiceRollup}, CauseBridge, true},
 }
 
+// ListPhaseNames returns all names, in any order.
+func ListPhaseNames() []PhaseName { return append(slices.Collect(maps.Keys(phaseRules)), PhaseProofs) }
+
+// ListCauseKinds returns all kinds, in any order.
+func ListCauseKinds() []CauseKind { return append(slices.Collect(maps.Keys(causeClauses)), CauseNone) }
+
 var outageCauses = map[Service]CauseKind{
 	ServiceRollup: CauseRollupOutage, ServiceMajority: CauseLostMajority, ServiceExecutors: CauseExecutorOutage,
 	ServiceBridge: CauseBridgeOutage, ServiceL1: CauseL1Outage, ServiceRelayer: CauseStuckRelayer,

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// causeClauses complete "because ...". MACHINE stands for Cause.Machine.
+// causeClauses complete "because ...". MACHINE stands for Cause.Machine, and PARENT for the previous epoch.
 var causeClauses = map[CauseKind]string{
 	CauseRollupOutage:   "the rollup was down",
 	CauseLostMajority:   "the replicas had no majority",
@@ -24,6 +24,7 @@ var causeClauses = map[CauseKind]string{
 	CauseFinalization:   "its last block was finalized later than usual",
 	CauseSealer:         "the seal was sent late",
 	CauseProposer:       "the correct claim was proposed or endorsed late",
+	CauseEarlierEpoch:   "it waited for epoch PARENT to resolve",
 	CauseRootCheck:      "the voters' rollup nodes confirmed its root late",
 	CauseBridge:         "the bridges were slow or paused",
 	CauseStuckRelayer:   "no relayer got its root onto L1",
@@ -55,14 +56,12 @@ func describeCriticalPath(t *Timeline, record *Record) string {
 func describeCause(t *Timeline) string {
 	clause, machine := causeClauses[t.Cause.Kind], t.Cause.Machine
 	switch {
-	case t.Cause.Kind == CauseEarlierEpoch:
-		return fmt.Sprintf("it waited for epoch %d to resolve", t.Epoch-1)
 	case t.Cause.Kind == CauseLostMajority && machine != "":
 		return clause + " without " + machine
 	case t.Cause.Kind == CauseComputation && machine != "":
 		return clause + ", mostly on " + machine
 	}
-	return strings.Replace(clause, "MACHINE", machine, 1)
+	return strings.NewReplacer("MACHINE", machine, "PARENT", fmt.Sprint(t.Epoch-1)).Replace(clause)
 }
 
 // SumOutagesMs returns the total duration of the outages of the services.

@@ -195,9 +195,9 @@ const file_executor_workerpb_worker_proto_rawDesc = "" +
 	"\x0eUploadResponse\"\x14\n" +
 	"\x12ListWorkersRequest\")\n" +
 	"\x13ListWorkersResponse\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\fR\x04json2U\n" +
-	"\aRecords\x12J\n" +
-	"\x06Upload\x12\x1b.arbiter.worker.v1.Snapshot\x1a!.arbiter.worker.v1.UploadResponse(\x012i\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json2W\n" +
+	"\aRecords\x12L\n" +
+	"\x06Upload\x12\x1b.arbiter.worker.v1.Snapshot\x1a!.arbiter.worker.v1.UploadResponse(\x010\x012i\n" +
 	"\tInventory\x12\\\n" +
 	"\vListWorkers\x12%.arbiter.worker.v1.ListWorkersRequest\x1a&.arbiter.worker.v1.ListWorkersResponseB$Z\"arbiter/internal/executor/workerpbb\x06proto3"
 

@@ -30,8 +30,8 @@ const (
 //
 // Records is served at worker_listen, and called by workers.
 type RecordsClient interface {
-	// Upload lasts for as long as the worker runs.
-	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Snapshot, UploadResponse], error)
+	// Upload lasts for as long as the worker runs. Each response acknowledges one snapshot.
+	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Snapshot, UploadResponse], error)
 }
 
 type recordsClient struct {
@@ -42,7 +42,7 @@ func NewRecordsClient(cc grpc.ClientConnInterface) RecordsClient {
 	return &recordsClient{cc}
 }
 
-func (c *recordsClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Snapshot, UploadResponse], error) {
+func (c *recordsClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Snapshot, UploadResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Records_ServiceDesc.Streams[0], Records_Upload_FullMethodName, cOpts...)
 	if err != nil {
@@ -53,7 +53,7 @@ func (c *recordsClient) Upload(ctx context.Context, opts ...grpc.CallOption) (gr
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Records_UploadClient = grpc.ClientStreamingClient[Snapshot, UploadResponse]
+type Records_UploadClient = grpc.BidiStreamingClient[Snapshot, UploadResponse]
 
 // RecordsServer is the server API for Records service.
 // All implementations must embed UnimplementedRecordsServer
@@ -61,8 +61,8 @@ type Records_UploadClient = grpc.ClientStreamingClient[Snapshot, UploadResponse]
 //
 // Records is served at worker_listen, and called by workers.
 type RecordsServer interface {
-	// Upload lasts for as long as the worker runs.
-	Upload(grpc.ClientStreamingServer[Snapshot, UploadResponse]) error
+	// Upload lasts for as long as the worker runs. Each response acknowledges one snapshot.
+	Upload(grpc.BidiStreamingServer[Snapshot, UploadResponse]) error
 	mustEmbedUnimplementedRecordsServer()
 }
 
@@ -73,7 +73,7 @@ type RecordsServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRecordsServer struct{}
 
-func (UnimplementedRecordsServer) Upload(grpc.ClientStreamingServer[Snapshot, UploadResponse]) error {
+func (UnimplementedRecordsServer) Upload(grpc.BidiStreamingServer[Snapshot, UploadResponse]) error {
 	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
 func (UnimplementedRecordsServer) mustEmbedUnimplementedRecordsServer() {}
@@ -102,7 +102,7 @@ func _Records_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Records_UploadServer = grpc.ClientStreamingServer[Snapshot, UploadResponse]
+type Records_UploadServer = grpc.BidiStreamingServer[Snapshot, UploadResponse]
 
 // Records_ServiceDesc is the grpc.ServiceDesc for Records service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -115,6 +115,7 @@ var Records_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Upload",
 			Handler:       _Records_Upload_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

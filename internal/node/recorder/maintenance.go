@@ -71,7 +71,7 @@ func (r *Recorder) updateEntry(entry *epochEntry) {
 		if result.DelayMs == copied.Summary.DelayMs && !copied.hasNewTasks && !copied.isChanged {
 			result.Summary = copied.Summary
 		} else {
-			input.Tasks = r.store.loadTasks(input.Epoch)
+			input.Tasks, _ = r.store.loadTasks(input.Epoch)
 			result = timeline.Analyze(input)
 		}
 	}
@@ -96,8 +96,9 @@ func (r *Recorder) newInput(record timeline.Record, nowUnixMs int64) timeline.In
 
 // buildTimeline reads the tasks, and counts those that the file no longer has as omitted.
 func (r *Recorder) buildTimeline(input timeline.Input, onlyCritical bool) *timeline.Timeline {
-	input.Tasks = r.store.loadTasks(input.Epoch)
-	input.OmittedTaskCount += max(0, input.TaskCount-len(input.Tasks))
+	var storedCount int
+	input.Tasks, storedCount = r.store.loadTasks(input.Epoch)
+	input.OmittedTaskCount += max(0, input.TaskCount-storedCount)
 	result := timeline.Analyze(input)
 	result.Replica = r.name
 	result.AddTasks(input, onlyCritical)

@@ -40,16 +40,24 @@ func newMetrics(registerer prometheus.Registerer, r *Recorder) *metrics {
 		addGauge("arbiter_timeline_fleet_slots", "Slots of all executors and workers, by their use.",
 			prometheus.Labels{"state": state}, getCount)
 	}
-	return &metrics{
+	m := &metrics{
 		phases: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "arbiter_timeline_phase_seconds", Help: "Wall-clock duration of each phase of an epoch.",
 			Buckets: durationBuckets,
 		}, []string{"phase"}),
 		delays: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "arbiter_timeline_delay_seconds", Help: "Delay of each complete epoch, by its largest cause.",
-			Buckets: durationBuckets,
+			Buckets: prometheus.ExponentialBuckets(2, 8, 5),
 		}, []string{"cause"}),
 	}
+	// A rate misses the first observation of a series that has not been exported before.
+	for _, name := range timeline.ListPhaseNames() {
+		m.phases.WithLabelValues(string(name))
+	}
+	for _, kind := range timeline.ListCauseKinds() {
+		m.delays.WithLabelValues(string(kind))
+	}
+	return m
 }
 
 // measurePhases counts each phase once it has ended, and returns measured with their names.

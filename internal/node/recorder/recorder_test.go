@@ -223,7 +223,7 @@ func TestWorkersRecordsAreUntrusted(t *testing.T) {
 	r.history.entries[1].TaskCount = maxWorkerTaskCount - 1
 	r.addTasks("executor-1", &timeline.Report{WorkerTasks: slices.Repeat([]tasklog.Record{valid}, 3)}, 0, time.Now())
 	r.addTasks("executor-1", &timeline.Report{OwnTasks: []tasklog.Record{valid}}, time.Second, time.Now())
-	stored := r.store.loadTasks(1)
+	stored, _ := r.store.loadTasks(1)
 	require.Len(t, stored, 2)
 	assert.Equal(t, "executor-1", stored[1].Worker)
 	assert.WithinDuration(t, valid.EndedAt.Add(time.Second), stored[1].EndedAt, 0)

@@ -134,16 +134,16 @@ func appendToFile(path string, data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// loadTasks returns the tasks before any damage, in the order of their ends.
-func (s store) loadTasks(epoch uint64) (tasks []tasklog.Record) {
+// loadTasks returns the tasks before any damage, in the order of their ends. storedCount includes their copies.
+func (s store) loadTasks(epoch uint64) (tasks []tasklog.Record, storedCount int) {
 	file, err := os.Open(s.getPath(epoch, tasksSuffix))
 	if err != nil {
-		return nil
+		return nil, 0
 	}
 	defer file.Close()
 	reader, err := gzip.NewReader(file)
 	if err != nil {
-		return nil
+		return nil, 0
 	}
 	for lines := bufio.NewScanner(reader); len(tasks) < maxTaskCount && lines.Scan(); {
 		var task tasklog.Record
@@ -152,12 +152,8 @@ func (s store) loadTasks(epoch uint64) (tasks []tasklog.Record) {
 		}
 		tasks = append(tasks, task)
 	}
-	slices.SortFunc(tasks, func(a, b tasklog.Record) int { return a.EndedAt.Compare(b.EndedAt) })
-	// After a crash, the cursor can be older than the file.
-	return slices.CompactFunc(tasks, func(a, b tasklog.Record) bool {
-		return a.EndedAt.Equal(b.EndedAt) && a.Worker == b.Worker && a.CPUTime == b.CPUTime && a.Segment == b.Segment &&
-			a.FirstBlock == b.FirstBlock
-	})
+	storedCount = len(tasks)
+	return tasklog.RemoveCopies(tasks), storedCount
 }
 
 // removeOldFiles deletes the files that were last written before the retention period, and the oldest epochs' files

@@ -4,6 +4,7 @@
 package tasklog
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -58,6 +59,21 @@ func (r *Record) ShiftTimes(offset time.Duration) {
 			*field = field.Add(offset)
 		}
 	}
+}
+
+// RemoveCopies sorts records by their ends, and keeps the first of those that differ only in their clock. A record that
+// is sent again arrives twice.
+func RemoveCopies(records []Record) []Record {
+	slices.SortStableFunc(records, func(a, b Record) int { return a.EndedAt.Compare(b.EndedAt) })
+	isSeen := make(map[Record]bool, len(records))
+	return slices.DeleteFunc(records, func(record Record) bool {
+		key := record
+		key.ReadyAt, key.StartedAt, key.DataAt = time.Time{}, time.Time{}, time.Time{}
+		key.EndedAt = time.Time{}.Add(record.EndedAt.Sub(record.ReadyAt))
+		isCopy := isSeen[key]
+		isSeen[key] = true
+		return isCopy
+	})
 }
 
 // Log retains the latest records. It is safe for concurrent use.

@@ -28,6 +28,14 @@ func TestFullLogRetainsTheLatestRecordsInOrder(t *testing.T) {
 	require.Empty(t, records)
 }
 
+func TestCopyWithAnotherClockIsRemoved(t *testing.T) {
+	first := Record{Worker: "a", ReadyAt: time.Unix(1, 0), EndedAt: time.Unix(2, 0), CPUTime: 7}
+	copied, repeated := first, first
+	copied.ShiftTimes(time.Minute)
+	repeated.EndedAt = repeated.EndedAt.Add(1)
+	require.Equal(t, []Record{first, repeated}, RemoveCopies([]Record{copied, repeated, first}))
+}
+
 func TestConcurrentAddsLoseNoRecord(t *testing.T) {
 	log := New()
 	var writers sync.WaitGroup

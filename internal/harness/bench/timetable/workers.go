@@ -60,6 +60,7 @@ func (w workerHistories) addInbox(inbox *tasklog.InboxSnapshot, clockOffset time
 func (w workerHistories) listHistories() (histories []History) {
 	for _, name := range slices.Sorted(maps.Keys(w)) {
 		slices.SortStableFunc(w[name].Samples, func(a, b Sample) int { return a.Time.Compare(b.Time) })
+		w[name].Records = tasklog.RemoveCopies(w[name].Records)
 		histories = append(histories, *w[name])
 	}
 	return histories
