@@ -86,3 +86,25 @@ processors shorten the burst.
 - After a change of the signers, a certificate waits up to 300 ms for a majority of each earlier set that is reachable. A
   reachable voter with a dead signer counts as one that can sign.
 - `arbiter status` doesn't show a voter's signer. Its `/readyz` on `metrics_listen` and its metrics do.
+
+## Requesting a root's signature during its window
+
+A quiet epoch had three signatures in sequence: the seal, the proposal and the certificate. It missed 150 ms from the last block.
+
+| Option | Result |
+|---|---|
+| The proposer signs before the seal | Not built. It reads ahead every 500 ms, and the seal follows the last block by 50 ms. It would need a long poll, which op-node lacks. |
+| The voter signs during the window, and stores the signature | Not built. That is a second place from which a root's signature could be served. |
+| **The voter requests the signature during the window, and discards it** | Chosen. The external key's cache then answers the usual request, which is still made only after the resolution and the root check. |
+
+The objection above was that a signature of an unresolved root would exist. It now does, in the voter's memory, where whoever can read it
+can also call the signer. It is requested only for the single pending child of the confirmed claim, and only if the voter's own rollup
+node has computed that root. A disputed epoch, and each of a burst but the first, is signed as before.
+
+The same benchmark on 4 cores of the shared machine, with the two binaries in turn:
+
+| ms, in three runs | Before | After | Keystores, one run |
+|---|---|---|---|
+| Quiet epoch, seal to bridge | 113, 111, 113 (worst 120) | 62, 61, 62 (worst 66) | 10 |
+| Quiet epoch, last block to bridge | 165, 163, 164 (worst 171) | 114, 113, 115 (worst 123) | 10 |
+| 200 roots, first resolution to bridge | 466, 527, 520 | 430, 442, 528 | 104 |

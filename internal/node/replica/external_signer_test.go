@@ -68,6 +68,38 @@ func TestHungSignersStopOnlyCertificates(t *testing.T) {
 	})
 }
 
+func TestExternalSignerIsAskedDuringTheWindowOnlyForAComputedRoot(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster, _ := newCheckingCluster(t, 1, 2)
+		n := cluster.nodes[2]
+		signer := &recordingSigner{DigestSigner: n.settings.Signer, node: n}
+		n.restartWith(func(options *Options) { options.Signer = signer })
+		cluster.waitUntilReady(n)
+		correct := cluster.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+		n.requireCertified(correct)
+		resolvedEpoch, _ := signer.resolvedEpochs.Load(cluster.domain.HashRoot(correct))
+		require.Equal(t, protocol.Uint64(0), resolvedEpoch)
+
+		wrong := cluster.resolveRoot(protocol.Hash{0xff}, protocol.Hash{})
+		require.ErrorIs(t, n.Certify(t.Context(), []protocol.Root{wrong}), certify.ErrUncertified)
+		_, isRequested := signer.resolvedEpochs.Load(cluster.domain.HashRoot(wrong))
+		require.False(t, isRequested)
+	})
+}
+
+// recordingSigner maps each digest to the resolved epoch of node at its first request.
+type recordingSigner struct {
+	protocol.DigestSigner
+	node           *testNode
+	resolvedEpochs sync.Map
+}
+
+func (s *recordingSigner) SignDigestContext(ctx context.Context, digest protocol.Hash) (protocol.Signature, error) {
+	summary, _ := s.node.Watch()
+	s.resolvedEpochs.LoadOrStore(digest, summary.ResolvedEpoch)
+	return s.DigestSigner.SignDigestContext(ctx, digest)
+}
+
 func TestRequestsForOldRootsLeaveSignerCapacityForNewOnes(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		const oldRootCount = 4 * protocol.SigningConcurrency

@@ -20,6 +20,7 @@ import (
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
+	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
@@ -116,6 +117,10 @@ func New(options Options) (*Replica, error) {
 		Name: options.Name, Signer: options.Signer, State: r, Peers: r.host.GetPeers(),
 		DataDir: options.DataDir, FS: options.FS,
 		GetMembers: func() *membership.Record { return r.host.GetState().Members },
+		GetTournament: func(parentID protocol.Hash) (children *protocol.Tournament) {
+			_ = r.ViewMachine(func(m *tournament.Machine) { children = m.GetTournament(parentID) })
+			return children
+		},
 	}
 	options.RootCheck.FS = options.FS
 	r.roots = certify.NewRoots(certifyOptions, options.RootCheck)

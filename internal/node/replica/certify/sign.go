@@ -56,7 +56,7 @@ func listEpochs(keys []peerapi.RootKey) []protocol.Uint64 {
 	return epochs
 }
 
-// signEpochs is the only function that signs a root. It skips the epochs whose root does not pass the check.
+// signEpochs is the only source of a root's signature. It skips the epochs whose root does not pass the check.
 // It holds no lock while it waits for the signer. isNew is false for a request, to which the signer's quota applies.
 func (r *Roots) signEpochs(ctx context.Context, epochs []protocol.Uint64, isNew bool) ([]peerapi.SignedRoot, error) {
 	var signed []peerapi.SignedRoot
@@ -100,6 +100,9 @@ func (r *Roots) signEpochs(ctx context.Context, epochs []protocol.Uint64, isNew 
 func (r *Roots) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { r.checker.run(ctx) })
+	if !r.signer.isLocal() {
+		group.Go(func() { r.prefetchSignatures(ctx) })
+	}
 	r.pushNewRoots(ctx)
 	group.Wait()
 }

@@ -31,6 +31,8 @@ type Options struct {
 	State      State
 	GetMembers func() *membership.Record
 	Peers      *peers.Set
+	// GetTournament returns the pending children of a claim, or nil.
+	GetTournament func(parentID protocol.Hash) *protocol.Tournament
 	// DataDir is the directory in FS that stores the signatures of an external Signer.
 	DataDir string
 	FS      vfs.FS
