@@ -22,7 +22,7 @@ const maxDataSize = 4096
 // Config is the configuration file of `arbiter finalizer`.
 type Config struct {
 	Genesis       config.Path     `toml:"genesis" comment:"Genesis file of the deployment."`
-	DataDir       config.Path     `toml:"data_dir" comment:"Directory for the unpaid withdrawals and today's fees. Without it, the finalizer lists all withdrawals again."`
+	DataDir       config.Path     `toml:"data_dir" comment:"Directory for the unpaid withdrawals and the recent fees. Without it, the finalizer lists all withdrawals again."`
 	L2URLs        []string        `toml:"l2_urls" comment:"Nodes that serve the rollup's eth_getLogs and eth_getProof: rollup nodes, or an OP Stack chain's execution clients."`
 	L2CA          config.Path     `toml:"l2_ca" comment:"CA certificate for https in l2_urls, beside the system's roots."`
 	L1URL         string          `toml:"l1_url" comment:"JSON-RPC API of an L1 node, over http or https."`
@@ -30,7 +30,7 @@ type Config struct {
 	MinValue      config.Amount   `toml:"min_value" comment:"A withdrawal of less ETH is left to its user, unless tokens lists its token."`
 	GasPerBlock   uint64          `toml:"gas_per_block" comment:"Most gas to plan for one L1 block. Half of the block's gas limit also caps it."`
 	MaxFeePerGas  config.Amount   `toml:"max_fee_per_gas" comment:"Highest price of one unit of gas. Above it, the finalizer waits."`
-	DailyFeeLimit config.Amount   `toml:"daily_fee_limit" comment:"Most ETH to spend from one midnight UTC to the next."`
+	DailyFeeLimit config.Amount   `toml:"daily_fee_limit" comment:"Size of the allowance for fees, which refills by this amount each day."`
 	GracePeriod   config.Duration `toml:"grace_period" comment:"Further wait before the payment of a withdrawal that its user has proven too, and so may be about to finalize."`
 	PollInterval  config.Duration `toml:"poll_interval" comment:"Time between requests for the latest L1 block. Keep it well below L1's block time."`
 	StallTimeout  config.Duration `toml:"stall_timeout" comment:"Time without progress on waiting work after which the finalizer is not ready."`

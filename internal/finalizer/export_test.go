@@ -14,8 +14,9 @@ type (
 )
 
 const (
-	BacklogEpochCount = backlogEpochCount
-	MaxDataSize       = maxDataSize
+	BacklogEpochCount  = backlogEpochCount
+	ReplayedBlockCount = replayedBlockCount
+	MaxDataSize        = maxDataSize
 )
 
 var (
@@ -34,6 +35,8 @@ func (f *finalizer) GetProgressPath() string { return f.file.Path }
 func (f *finalizer) GetConfig() Config { return f.config }
 
 func (f *finalizer) CountEntries() int { return len(f.queue.entries) }
+
+func (f *finalizer) SetQueueCapacity(capacity int) { f.queue.capacity = capacity }
 
 func (f *finalizer) ExpireProgressTime() { f.queue.progressTime = time.Time{} }
 

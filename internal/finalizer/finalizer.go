@@ -28,8 +28,8 @@ import (
 
 const (
 	formatVersion = 1
-	// maxQueueSize is the number of withdrawals from which later epochs wait. It bounds the memory and the file.
-	maxQueueSize = 100_000
+	// queueCapacity is the value of queue.capacity. It bounds the memory and the file.
+	queueCapacity = 100_000
 	// backlogEpochCount is the number of new roots in one block that shows that the relayers deliver a backlog.
 	backlogEpochCount = 8
 	// paymentGas is the gas limit of a transaction with one usual step.
@@ -136,7 +136,10 @@ func newFinalizer(
 	f := &finalizer{
 		config: c, logger: runtime.Logger, rollup: rollup, locator: locator, metrics: newMetrics(runtime.Registry),
 		sender: l1.NewSender(wallet, protocol.Amount(c.MaxFeePerGas)), wakeLister: func() {},
-		queue: queue{caller: signer.Address(), gracePeriod: time.Duration(c.GracePeriod), progressTime: time.Now()},
+		queue: queue{
+			caller: signer.Address(), gracePeriod: time.Duration(c.GracePeriod), progressTime: time.Now(),
+			capacity: queueCapacity,
+		},
 		file: statefile.File[progress]{
 			FS: runtime.FS, Path: filepath.Join(string(c.DataDir), "progress.json"), OnDamage: statefile.Recompute,
 			Logger: runtime.Logger,
@@ -153,7 +156,7 @@ func (f *finalizer) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(f.queue.entries) < maxQueueSize {
+	if !f.queue.isFull() {
 		var withdrawals []opstack.IncludedWithdrawal
 		withdrawals, f.cursor = f.lister.takeWithdrawals()
 		f.queue.appendWithdrawals(withdrawals)
@@ -163,6 +166,10 @@ func (f *finalizer) runRound(ctx context.Context) error {
 	}
 	if isNewHead {
 		f.queue.removePaidEntries(ctx)
+		for _, e := range f.queue.evictFailedEntries() {
+			f.logger.Warn("too many withdrawals have failed, so the oldest is left to its user", "withdrawal", e.hash)
+			f.metrics.skipped.Inc()
+		}
 		f.recordMetrics()
 	}
 	if len(f.batches) == 0 && err == nil {
@@ -194,8 +201,9 @@ func (f *finalizer) readHead(ctx context.Context) (isNew bool, _ error) {
 		return false, err
 	}
 	isPaused, pauseError := contracts.AtBlock(head.Number).IsPaused(ctx)
-	balance, balanceError := contracts.Client.BalanceAt(ctx, f.queue.caller, head.Number)
-	if err := errors.Join(pauseError, balanceError); err != nil {
+	feeError := f.spending.followHead(ctx, contracts.Client, f.queue.caller, head,
+		protocol.Amount(f.config.DailyFeeLimit))
+	if err := errors.Join(pauseError, feeError); err != nil {
 		return false, err
 	}
 	// A batch of many roots needs most of a block, and is more urgent than any withdrawal.
@@ -203,7 +211,6 @@ func (f *finalizer) readHead(ctx context.Context) (isNew bool, _ error) {
 		game.L2BlockNumber >= f.game.L2BlockNumber+backlogEpochCount*contracts.Domain.BlocksPerEpoch
 	f.contracts, f.game, f.mustWait = contracts, game, isPaused || hasRootBacklog
 	f.queue.head, f.queue.headHash, f.queue.batcher = head, head.Hash(), contracts.BindBatcher()
-	f.spending.recordBalance(f.queue.caller, head, l1.ToAmount(balance))
 	f.fundsError = f.sender.CheckFunds(ctx, head, "a payment", paymentGas)
 	// Up to half of a block, the finalizer alone never raises the base fee, and leaves the rest to roots and pauses.
 	f.plan = plan{remainingGas: min(f.config.GasPerBlock, head.GasLimit/2)}
@@ -237,7 +244,7 @@ func (f *finalizer) sendSteps(ctx context.Context) (failure error) {
 func (f *finalizer) sendBatches(ctx context.Context) error {
 	err := f.sender.SendBatches(ctx, f.queue.head, f.batches...)
 	if errors.Is(err, l1.ErrInsufficientFunds) && !f.getReserve().IsZero() {
-		return fmt.Errorf("today's fees of %s leave too little of daily_fee_limit: %w", f.spending.Fees, err)
+		return fmt.Errorf("the recent fees of %s leave too little of daily_fee_limit: %w", f.spending.Fees, err)
 	}
 	return err
 }

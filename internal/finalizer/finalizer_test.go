@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/finalizer"
-	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
@@ -341,10 +340,9 @@ func TestDailyFeeLimitHoldsAcrossRestartsUntilTheNextDay(t *testing.T) {
 	require.Greater(t, f.getNonce(f.keys[0]), nonce)
 }
 
-// startFeeLimitFixture returns a backlog that needs about twice the limit, on a day that has just begun.
+// startFeeLimitFixture returns a backlog that needs about twice the limit.
 func startFeeLimitFixture(t *testing.T) (f *fixture, withdrawals []opstack.Withdrawal, limit protocol.Amount) {
 	f = startFixture(t, createBatcher)
-	f.advanceTime(secondsPerDay - f.getHead().Time%secondsPerDay)
 	withdrawals = f.addPayments(40)
 	f.relayEpoch()
 	fees, err := f.Client.SuggestFees(f.ctx, f.getHead())
@@ -380,12 +378,37 @@ func TestDailyFeeLimitHoldsAcrossAReorganization(t *testing.T) {
 	require.LessOrEqual(t, spent.Cmp(limit), 0, "spent %s of %s", spent, limit)
 }
 
-// Known issue finalizer-fees.
 func TestDailyFeeLimitHoldsAfterTheLossOfTheDataDirectory(t *testing.T) {
 	f, _, limit := startFeeLimitFixture(t)
 	require.LessOrEqual(t, f.runUntilFeeLimit(limit, func(int) {}).Cmp(limit), 0)
-	spent := f.runUntilFeeLimit(limit, func(int) {})
-	knownissue.ExpectFailure(t, spent.Cmp(limit) > 0, "a finalizer without its data directory spends the limit again")
+	for _, idleBlockCount := range []int{0, finalizer.ReplayedBlockCount} {
+		for range idleBlockCount {
+			f.chain.IncludePending()
+		}
+		spent := f.runUntilFeeLimit(limit, func(int) {})
+		require.LessOrEqual(t, spent.Cmp(limit), 0, "spent %s of %s", spent, limit)
+	}
+}
+
+func TestDepositThatAReorganizationRemovesDoesNotStopPaymentsUntilMidnight(t *testing.T) {
+	f := startFixture(t, createBatcher)
+	f.advanceTime(secondsPerDay - f.getHead().Time%secondsPerDay)
+	instance := f.newFinalizer(f.keys[0])
+	start := f.getHead().Number.Uint64()
+	depositor := protocol.GenerateSigner()
+	deposit := protocol.NewAmount(5 * params.Ether)
+	funds, _ := deposit.Add(l1test.Ether)
+	f.includeCall(f.chain.Owner, l1.Call{To: depositor.Address(), Value: funds})
+	f.includeCall(f.chain.NewWallet(depositor), l1.Call{To: f.keys[0].Address(), Value: deposit})
+	require.NoError(t, f.runRounds(instance))
+	require.NoError(t, f.chain.RewindToBlock(f.ctx, start+1))
+	l1test.ConsumeNonces(t, f.chain.L1Chain, depositor, 1)
+
+	withdrawals := f.addPayments(1)
+	f.relayEpoch()
+	require.ErrorContains(t, f.runRounds(instance), "daily_fee_limit")
+	f.advanceTime(secondsPerDay / 24)
+	f.runUntilPaid(withdrawals, instance)
 }
 
 func TestFinalizerIsNotReadyWithoutFundsOrProgress(t *testing.T) {

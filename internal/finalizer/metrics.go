@@ -27,7 +27,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			newOptions("skipped_withdrawals_total", "Withdrawals that are left to their users, such as dust."))),
 		listedBlock: factory.NewGauge(newOptions("listed_block", "Last L2 block whose withdrawals are listed.")),
 		balance:     factory.NewGauge(newOptions("balance_ether", "L1 balance of the finalizer's key.")),
-		feeFraction: factory.NewGauge(newOptions("daily_fee_ratio", "Today's fees, divided by daily_fee_limit.")),
+		feeFraction: factory.NewGauge(newOptions("daily_fee_ratio", "Used part of the allowance of daily_fee_limit.")),
 	}
 }
 

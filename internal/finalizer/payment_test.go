@@ -141,3 +141,23 @@ func TestManyFailingPaymentsStarveNoLaterOne(t *testing.T) {
 	}
 	require.Zero(t, f.runUntilPaid(payable))
 }
+
+func TestQueueThatIsFullOfFailingPaymentsTakesLaterWithdrawals(t *testing.T) {
+	const capacity = 3
+	f := startFixture(t, createBatcher)
+	instance := f.newFinalizer(f.keys[0])
+	instance.SetQueueCapacity(capacity)
+	reverting := f.createTarget("5f5ffd")
+	for range 2 {
+		for range capacity {
+			f.addWithdrawal(opstack.NewWithdrawal(reverting, usualValue, opstack.SafeGasLimit))
+		}
+		f.relayEpoch()
+		f.runBlocks(5, instance)
+		require.Equal(t, capacity, instance.CountEntries())
+	}
+	require.EqualValues(t, capacity, f.readMetric(instance, "skipped_withdrawals_total", ""))
+	payable := f.addPayments(1)
+	f.relayEpoch()
+	f.runUntilPaid(payable, instance)
+}

@@ -62,11 +62,16 @@ func (e *entry) recordFailure(head *types.Header) {
 	e.proof = nil
 }
 
+// hasFailed reports whether the entry's next step has failed at least once.
+func (e *entry) hasFailed() bool { return e.failureCount > 0 || e.state.FailureCount > 0 }
+
 // queue holds the entries, the oldest first, and follows their states on L1.
 type queue struct {
 	entries     []*entry
 	caller      protocol.Address
 	gracePeriod time.Duration
+	// capacity applies separately to the entries that have failed and to the others, so the former block no new one.
+	capacity int
 	// nextRefresh is the index at which refreshPage continues.
 	nextRefresh int
 	// progressTime is when a withdrawal was last found proven or paid.
@@ -82,6 +87,32 @@ func (q *queue) appendWithdrawals(withdrawals []opstack.IncludedWithdrawal) {
 	for _, included := range withdrawals {
 		q.entries = append(q.entries, &entry{IncludedWithdrawal: included, hash: included.Withdrawal.Hash()})
 	}
+}
+
+func (q *queue) countFailedEntries() (count int) {
+	for _, e := range q.entries {
+		if e.hasFailed() {
+			count++
+		}
+	}
+	return count
+}
+
+// isFull reports whether later withdrawals must wait.
+func (q *queue) isFull() bool { return len(q.entries)-q.countFailedEntries() >= q.capacity }
+
+// evictFailedEntries removes and returns the oldest failed entries that exceed the capacity.
+func (q *queue) evictFailedEntries() (evicted []*entry) {
+	excessCount := q.countFailedEntries() - q.capacity
+	q.entries = slices.DeleteFunc(q.entries, func(e *entry) bool {
+		isEvicted := len(evicted) < excessCount && e.hasFailed()
+		if isEvicted {
+			evicted = append(evicted, e)
+		}
+		return isEvicted
+	})
+	q.nextRefresh = max(0, q.nextRefresh-len(evicted))
+	return evicted
 }
 
 func (q *queue) getStage(e *entry) stage {

@@ -1,41 +1,92 @@
 package finalizer
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"arbiter/internal/l1"
 	"arbiter/protocol"
 )
 
-const secondsPerDay = 24 * 60 * 60
+const (
+	secondsPerDay = 24 * 60 * 60
+	// replayedBlockCount is the number of blocks from which a missing record is rebuilt. Every node has their state.
+	replayedBlockCount = 32
+)
 
-// spending adds up the decreases of the key's balance. So it needs no receipts, and it also counts what was spent
-// between its last saved value and a crash. A deposit hides the fees since the previous balance.
+// spending is a leaky bucket of the decreases of the key's balance. So it needs no receipts, and it also counts what
+// was spent between its last saved value and a crash. A deposit hides the fees since the previous balance.
 type spending struct {
 	Account protocol.Address
 	// Balance is that after Block.
 	Block   uint64
 	Balance protocol.Amount
-	// Fees is the sum for Day, which counts the days since 1970 by L1's clock.
-	Day  uint64
+	// Fees is the bucket's level at the L1 timestamp Time. It is at most the daily limit, by which it falls each day.
+	Time uint64
 	Fees protocol.Amount
 }
 
-// recordBalance ignores a head that is not new, so that a node that lags counts no fee twice.
-func (s *spending) recordBalance(account protocol.Address, head *types.Header, balance protocol.Amount) {
+// followHead records account's balance after head. It ignores a head that is not new, so that a node that lags counts
+// no fee twice.
+func (s *spending) followHead(
+	ctx context.Context, client *l1.Client, account protocol.Address, head *types.Header, dailyLimit protocol.Amount,
+) error {
+	firstBlock := head.Number.Uint64()
 	if account != s.Account {
-		s.Account, s.Block, s.Balance = account, 0, balance
+		if err := s.resetBucket(ctx, client, account, head, dailyLimit); err != nil {
+			return fmt.Errorf("rebuild the record of the fees: %w", err)
+		}
 	}
-	if head.Number.Uint64() <= s.Block {
-		return
+	if firstBlock-min(firstBlock, replayedBlockCount) <= s.Block { // A deposit then hides at most one block's fees.
+		firstBlock = s.Block + 1
 	}
-	if day := head.Time / secondsPerDay; day > s.Day {
-		s.Day, s.Fees = day, protocol.Amount{}
+	s.drainBucket(head.Time, dailyLimit)
+	for block := firstBlock; block <= head.Number.Uint64(); block++ {
+		wei, err := client.BalanceAt(ctx, account, new(big.Int).SetUint64(block))
+		if err != nil {
+			return err
+		}
+		balance := l1.ToAmount(wei)
+		s.Fees, _ = s.Fees.Add(subtractOrZero(s.Balance, balance)) // A sum of balances cannot overflow.
+		// Only a reorganization, a transfer by hand or a lowered limit can overflow the bucket.
+		s.Fees = s.Fees.Sub(subtractOrZero(s.Fees, dailyLimit))
+		s.Block, s.Balance = block, balance
 	}
-	s.Fees, _ = s.Fees.Add(subtractOrZero(s.Balance, balance)) // A sum of balances cannot overflow.
-	s.Block, s.Balance = head.Number.Uint64(), balance
+	return nil
 }
 
-// getReserve returns the part of the balance that dailyLimit forbids spending today.
+// resetBucket starts replayedBlockCount blocks before head. It assumes that a key which had sent a transaction by then
+// had used up its limit, so no loss of the record lets it spend more.
+func (s *spending) resetBucket(
+	ctx context.Context, client *l1.Client, account protocol.Address, head *types.Header, dailyLimit protocol.Amount,
+) error {
+	block := new(big.Int).SetUint64(head.Number.Uint64() - min(head.Number.Uint64(), replayedBlockCount))
+	header, headerError := client.HeaderByNumber(ctx, block)
+	balance, balanceError := client.BalanceAt(ctx, account, block)
+	nonce, nonceError := client.NonceAt(ctx, account, block)
+	if err := errors.Join(headerError, balanceError, nonceError); err != nil {
+		return err
+	}
+	*s = spending{Account: account, Block: block.Uint64(), Balance: l1.ToAmount(balance), Time: header.Time}
+	if nonce > 0 {
+		s.Fees = dailyLimit
+	}
+	return nil
+}
+
+func (s *spending) drainBucket(timestamp uint64, dailyLimit protocol.Amount) {
+	if timestamp > s.Time {
+		drained := new(big.Int).SetUint64(min(timestamp-s.Time, secondsPerDay))
+		drained.Mul(drained, l1.ToWei(dailyLimit)).Div(drained, big.NewInt(secondsPerDay))
+		s.Time, s.Fees = timestamp, subtractOrZero(s.Fees, l1.ToAmount(drained))
+	}
+}
+
+// getReserve returns the part of the balance that dailyLimit forbids spending now.
 func (s *spending) getReserve(dailyLimit protocol.Amount) protocol.Amount {
 	return subtractOrZero(s.Balance, subtractOrZero(dailyLimit, s.Fees))
 }
