@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -93,7 +92,7 @@ func sendDeposit(
 	} else if s.command.IsSet("deposit-id") {
 		return "", errors.New("--deposit-id requires --nonce")
 	} else {
-		id := rand.Uint64()
+		id := contracts.GenerateDepositID(ctx)
 		s.wallet.ReportNonce = func(nonce uint64) {
 			s.printProgress("sending with --nonce %d --deposit-id %d", nonce, id)
 		}

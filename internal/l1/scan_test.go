@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"math/big"
 	"path/filepath"
 	"slices"
@@ -377,6 +378,9 @@ func TestDepositSearchNeedsNoLogBeforeTheEqualDeposits(t *testing.T) {
 	amount := protocol.NewAmount(1000)
 	chain.SendCall(d.NewDepositCall(owner, amount))
 	chain.SendCall(d.NewDepositCall(other, l1test.Ether))
+	lostCall := d.NewIdentifiedDepositCall(owner, amount, new(d.GenerateDepositID(chain.Context)))
+	lostNonce := chain.Owner.LastNonce + 1
+	chain.SendCall(l1.Call{To: other})
 	firstRetainedBlock := chain.SendCall(d.NewDepositCall(owner, amount)).BlockNumber.Uint64()
 	depositNonce := chain.Owner.LastNonce
 	chain.SendCall(l1.Call{To: other})
@@ -401,9 +405,15 @@ func TestDepositSearchNeedsNoLogBeforeTheEqualDeposits(t *testing.T) {
 	require.ErrorIs(t, findDeposit(owner, transferNonce), l1.ErrNonceTaken, "an equal deposit has a lower nonce")
 	require.NoError(t, findDeposit(owner, depositNonce))
 
-	err = findDeposit(owner, depositNonce-2)
-	require.ErrorContains(t, err, "pruned history", "the deposit with this nonce has expired")
-	require.NotErrorIs(t, err, l1.ErrNonceTaken)
+	_, err = contracts.FindDeposit(chain.Context, lostCall, owner, owner, lostNonce)
+	require.ErrorIs(t, err, l1.ErrNonceTaken, "the expired equal deposit precedes the ID")
+
+	for _, id := range []*uint64{nil, new(uint64(math.MaxUint64))} {
+		call := d.NewIdentifiedDepositCall(owner, amount, id)
+		_, err = contracts.FindDeposit(chain.Context, call, owner, owner, lostNonce-2)
+		require.ErrorContains(t, err, "pruned history", "the deposit with this nonce has expired")
+		require.NotErrorIs(t, err, l1.ErrNonceTaken)
+	}
 }
 
 func TestVaultHistoryIsReadThroughAQuotaAndOutages(t *testing.T) {

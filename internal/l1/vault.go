@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/ethereum/go-ethereum"
@@ -45,6 +46,33 @@ func (c *Contracts) NewDepositCall(account protocol.Address, amount protocol.Amo
 	call := c.Vault.NewCall(opstack.AppendRandomSuffix(bindings.Vault.PackDeposit(account)))
 	call.Value = amount
 	return call
+}
+
+// depositIDRandomBits is the size of the random part of a deposit ID. Its upper bits hold a number of deposits that had
+// been finalized before the ID existed, so FindDeposit needs no log of those.
+const depositIDRandomBits = 32
+
+// GenerateDepositID returns an ID for NewIdentifiedDepositCall.
+func (c *Contracts) GenerateDepositID(ctx context.Context) uint64 {
+	id := uint64(rand.Uint32())
+	count, err := Read(ctx, c.Vault.AtBlock(finalizedBlock),
+		bindings.Vault.PackDepositCount(), bindings.Vault.UnpackDepositCount)
+	if err == nil { // The vault can be newer than the finalized block.
+		id |= count.Uint64() << depositIDRandomBits
+	}
+	return id
+}
+
+// countEarlierDeposits returns the number in the ID of a result of NewIdentifiedDepositCall, or 0. An ID that is random
+// throughout, as those of arbiter 4 are, states more deposits than the vault's depositCount.
+func countEarlierDeposits(call Call, depositCount uint64) protocol.Uint64 {
+	id := call.Data[len(bindings.Vault.PackDeposit(protocol.Address{})):]
+	if len(id) == 0 {
+		return 0
+	} else if count := binary.BigEndian.Uint64(id) >> depositIDRandomBits; count <= depositCount {
+		return protocol.Uint64(count)
+	}
+	return 0
 }
 
 // NewIdentifiedDepositCall is NewDepositCall with id as the calldata's suffix, or with no suffix if id is nil.
@@ -106,7 +134,7 @@ func (c *Contracts) FindDeposit(
 	// This read comes first, so that a transaction which is found with a lower nonce is final.
 	finalizedNonce, finalizedCount, err := c.readFinalizedCounts(ctx, sender)
 	isFinal := err == nil && nonce < finalizedNonce
-	transaction, searchedCount, searchError := c.findDepositTransaction(ctx, account, call.Value, sender, nonce)
+	transaction, searchedCount, searchError := c.findDepositTransaction(ctx, call, account, sender, nonce)
 	hasDeposited := transaction != nil
 	if !hasDeposited {
 		if isFinal && searchError == nil && searchedCount >= finalizedCount {
@@ -163,17 +191,18 @@ func (c *Client) getFinalizedTransaction(
 	return transaction, err
 }
 
-// findDepositTransaction returns sender's transaction with nonce if that has deposited amount for account, or else nil.
+// findDepositTransaction returns sender's transaction with nonce if that has made a deposit like call, or else nil.
 // With nil it returns searchedCount: that transaction has made none of the deposits 1 to searchedCount.
 //
 // The vault's list tells which deposits are equal to this one, so the search needs no log before the first of them.
 func (c *Contracts) findDepositTransaction(
-	ctx context.Context, account protocol.Address, amount protocol.Amount, sender protocol.Address, nonce uint64,
+	ctx context.Context, call Call, account, sender protocol.Address, nonce uint64,
 ) (_ *types.Transaction, searchedCount uint64, _ error) {
 	deposits, err := c.ListLatestDeposits(ctx, 0)
 	searchedCount = uint64(len(deposits))
+	earlierCount := countEarlierDeposits(call, searchedCount)
 	candidates := slices.DeleteFunc(deposits, func(d Deposit) bool {
-		return d.Account != account || d.Amount != amount
+		return d.Account != account || d.Amount != call.Value || d.Number <= earlierCount
 	})
 	if err != nil || len(candidates) == 0 {
 		return nil, searchedCount, err

@@ -111,8 +111,13 @@ func (c *Contracts) findFinalizationLog(ctx context.Context, head *types.Header,
 	query := ethereum.FilterQuery{
 		Addresses: []protocol.Address{c.Portal.Address}, Topics: [][]protocol.Hash{{eventID}, {hash}},
 	}
-	// No event follows this one, so it can be searched in any order. The estimate's errors cost only time.
+	// No event follows this one, so it can be searched in any order. The estimates' errors cost only time.
 	likelyBlocks, _ := c.estimatePaymentBlocks(ctx, head, hash)
+	if likelyBlocks.End > 0 {
+		if finalizingBlocks, err := c.bisectFinalization(ctx, head, hash, likelyBlocks.Start); err == nil {
+			likelyBlocks = finalizingBlocks
+		}
+	}
 	if log := findLog(c.Client.searchLogsInRange(ctx, query, likelyBlocks)); log != nil {
 		return log
 	}
@@ -122,6 +127,26 @@ func (c *Contracts) findFinalizationLog(ctx context.Context, head *types.Header,
 		query.Topics = [][]protocol.Hash{{eventID, heldEventID}}
 	}
 	return findLog(c.Client.searchLogs(ctx, query))
+}
+
+// bisectFinalization returns a few blocks after firstBlock, of which one has finalized the withdrawal. It fails unless
+// the node has old state.
+func (c *Contracts) bisectFinalization(
+	ctx context.Context, head *types.Header, hash protocol.Hash, firstBlock uint64,
+) (indexRange, error) {
+	blocks := indexRange{firstBlock, head.Number.Uint64() + 1}
+	for blocks.End-blocks.Start > blockSearchPrecision {
+		middle := blocks.Start + (blocks.End-blocks.Start)/2
+		switch isFinalized, err := c.AtBlock(new(big.Int).SetUint64(middle-1)).IsFinalized(ctx, hash); {
+		case err != nil:
+			return indexRange{}, err
+		case isFinalized:
+			blocks.End = middle
+		default:
+			blocks.Start = middle
+		}
+	}
+	return blocks, nil
 }
 
 // estimatePaymentBlocks returns the blocks that follow the maturity of the withdrawal's first proof. The range is empty

@@ -65,11 +65,21 @@ func TestWithdrawalStateIsNotReadFromANodeThatLags(t *testing.T) {
 }
 
 func TestPaymentOfYearsAgoIsFoundFromTheTimeOfItsProof(t *testing.T) {
+	requireOldPaymentIsFound(t, 0, false)
+}
+
+func TestPaymentLongAfterItsProofIsFoundInOldState(t *testing.T) {
+	requireOldPaymentIsFound(t, 4_321_000, true)
+}
+
+// requireOldPaymentIsFound uses a node that limits log queries, and shows the payment delayBlockCount blocks later.
+func requireOldPaymentIsFound(t *testing.T, delayBlockCount uint64, hasOldState bool) {
 	const laterBlockCount, blockSeconds, maxRange, maxQueryCount = 10_000_000, 12, 10_000, 30
 	chain, d := startDeployment(t)
 	withdrawal := opstack.NewWithdrawal(protocol.Address{0xaa}, protocol.NewAmount(1), opstack.SafeGasLimit)
 	proveWithdrawal(t, chain, d, &withdrawal, 1)
-	chain.SendCall(waitForFinalizeCall(t, chain, d, &withdrawal))
+	realBlock := chain.SendCall(waitForFinalizeCall(t, chain, d, &withdrawal)).BlockNumber.Uint64()
+	paymentBlock := realBlock + delayBlockCount
 	chain.SetSchedule(geth.Schedule{})
 	head, err := d.Client.GetHead(chain.Context)
 	require.NoError(t, err)
@@ -93,14 +103,23 @@ func TestPaymentOfYearsAgoIsFoundFromTheTimeOfItsProof(t *testing.T) {
 			block := forward(bytes.Replace(request, []byte(parameter.Raw), []byte(`"latest"`), 1))
 			block = l1test.ReplaceQuantity(block, "number", number)
 			return l1test.ReplaceQuantity(block, "timestamp", head.Time+(number-lastBlock)*blockSeconds)
+		case method == "eth_call" && hasOldState:
+			block := gjson.GetBytes(request, "params.1")
+			if number, err := hexutil.DecodeUint64(block.Str); err == nil && number >= paymentBlock {
+				request = bytes.Replace(request, []byte(block.Raw), []byte(`"latest"`), 1)
+			} else if err == nil {
+				request = bytes.Replace(request, []byte(block.Raw), fmt.Appendf(nil, `"%#x"`, realBlock-1), 1)
+			}
 		case parameter.Get("fromBlock").Exists():
-			firstBlock, toBlock := hexutil.MustDecodeUint64(parameter.Get("fromBlock").Str), parameter.Get("toBlock")
-			if queryCount.Add(1) > maxQueryCount || hexutil.MustDecodeUint64(toBlock.Str)-firstBlock >= maxRange {
+			fromBlock, toBlock := parameter.Get("fromBlock"), parameter.Get("toBlock")
+			first, last := hexutil.MustDecodeUint64(fromBlock.Str), hexutil.MustDecodeUint64(toBlock.Str)
+			if queryCount.Add(1) > maxQueryCount || last-first >= maxRange {
 				return geth.NewErrorResponse(-32602, "the range is too large")
-			} else if firstBlock > lastBlock {
+			} else if first > paymentBlock || last < paymentBlock {
 				return fmt.Appendf(nil, response, "[]")
 			}
-			request = bytes.ReplaceAll(request, []byte(toBlock.Raw), []byte(`"latest"`))
+			request = bytes.Replace(request, []byte(`"fromBlock":`+fromBlock.Raw), []byte(`"fromBlock":"0x0"`), 1)
+			request = bytes.Replace(request, []byte(`"toBlock":`+toBlock.Raw), []byte(`"toBlock":"latest"`), 1)
 		}
 		return forward(request)
 	})
