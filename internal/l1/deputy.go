@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -23,8 +25,26 @@ const (
 // deputyModule is a DeputyPauseModule of version 2 or later.
 type deputyModule struct{ Contract }
 
-// findDeputyModule returns the module of a Safe that has deputy, or nil if there is none or safe is no Safe.
-func (c *Client) findDeputyModule(ctx context.Context, safe, deputy protocol.Address) (*deputyModule, error) {
+// ListDeputies returns the keys that can pause the portal through a module of its guardian. It returns nil only if the
+// guardian is no Safe.
+func (c *Contracts) ListDeputies(ctx context.Context) ([]protocol.Address, error) {
+	safe, err := Read(ctx, c.Portal, bindings.Portal.PackGuardian(), bindings.Portal.UnpackGuardian)
+	if err != nil {
+		return nil, err
+	}
+	modules, err := c.Client.readDeputyModules(ctx, safe)
+	if modules == nil {
+		return nil, err
+	}
+	deputies := slices.AppendSeq([]protocol.Address{}, maps.Keys(modules))
+	slices.SortFunc(deputies, protocol.Address.Cmp)
+	return deputies, nil
+}
+
+// readDeputyModules maps each deputy to a module of a Safe. It returns nil if safe is no Safe.
+func (c *Client) readDeputyModules(
+	ctx context.Context, safe protocol.Address,
+) (map[protocol.Address]*deputyModule, error) {
 	listHead := protocol.Address{19: 1}
 	page, err := Read(ctx, c.BindContract(safeArtifact, safe),
 		bindings.Safe.PackGetModulesPaginated(listHead, big.NewInt(maxModuleCount)),
@@ -32,17 +52,17 @@ func (c *Client) findDeputyModule(ctx context.Context, safe, deputy protocol.Add
 	if err != nil {
 		return nil, ignoreMissingMethod(err)
 	}
+	modules := map[protocol.Address]*deputyModule{}
 	for _, address := range page.Modules {
 		module := c.BindContract(deputyArtifact, address)
-		current, err := Read(ctx, module, bindings.Deputy.PackDeputy(), bindings.Deputy.UnpackDeputy)
-		if err := ignoreMissingMethod(err); err != nil {
+		deputy, err := Read(ctx, module, bindings.Deputy.PackDeputy(), bindings.Deputy.UnpackDeputy)
+		if err == nil && modules[deputy] == nil {
+			modules[deputy] = &deputyModule{module}
+		} else if err := ignoreMissingMethod(err); err != nil {
 			return nil, err
 		}
-		if current == deputy {
-			return &deputyModule{module}, nil
-		}
 	}
-	return nil, nil
+	return modules, nil
 }
 
 // ignoreMissingMethod returns nil if Read has failed because the account lacks the method or has no code.

@@ -44,8 +44,8 @@ func (c *Contracts) FindPauseRoute(ctx context.Context, wallet *Wallet) (*PauseR
 	if control.guardian.isPortalGuardian() {
 		return nil, fmt.Errorf("%s is not a pauser of the portal's guardian %s", address, control.guardian.Address)
 	}
-	route.module, err = c.Client.findDeputyModule(ctx, control.guardian.Address, address)
-	switch {
+	modules, err := c.Client.readDeputyModules(ctx, control.guardian.Address)
+	switch route.module = modules[address]; {
 	case err != nil:
 		return nil, err
 	case route.module == nil:

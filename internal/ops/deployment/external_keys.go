@@ -64,8 +64,8 @@ func (d *Deployment) SetExternalKeys(requested ExternalKeys) error {
 	return nil
 }
 
-// CheckExternalKeys returns an error if an external key is unused, or if a service with external keys has got a key on
-// disk that was not requested.
+// CheckExternalKeys returns an error if an external key is unused, if a service with external keys has got a key on
+// disk that was not requested, or if a new monitor leaves all monitors with one signer.
 func (d *Deployment) CheckExternalKeys() (err error) {
 	plan := d.keyPlan
 	createdNames := slices.Sorted(maps.Keys(plan.created))
@@ -80,7 +80,27 @@ func (d *Deployment) CheckExternalKeys() (err error) {
 				"add --external-key %[2]s=URL, or --external-key %[2]s=none for a keystore", plan.created[name], name))
 		}
 	}
+	if slices.Contains(slices.Collect(maps.Values(plan.created)), Monitor) {
+		err = errors.Join(err, d.checkMonitorSigners())
+	}
 	return err
+}
+
+// checkMonitorSigners returns an error if the outage of one KMS would keep all of several monitors from pausing.
+func (d *Deployment) checkMonitorSigners() error {
+	monitors := d.GetInstances(Monitor)
+	services := map[string]bool{}
+	var service string
+	for _, monitor := range monitors {
+		reference, _ := keys.ReadReference(monitor.GetKey().Keystore)
+		service = keys.GetSharedService(reference.URL)
+		services[service] = true
+	}
+	if len(monitors) < 2 || len(services) > 1 || service == "" {
+		return nil
+	}
+	return fmt.Errorf("the keys of all monitors are in the KMS of %s, so none could pause during its outage: "+
+		"give one a key in another region or in a token, or a keystore with --external-key NAME=none", service)
 }
 
 // createKey writes the new key with a name to file, and sets address. It is safe for concurrent use.

@@ -62,6 +62,27 @@ func TestCreateRefusesAnUnusedOrSharedExternalKey(t *testing.T) {
 	require.ErrorContains(t, err, "is or was that of node-1")
 }
 
+func TestMonitorsCannotAllDependOnOneKMSRegion(t *testing.T) {
+	newMonitorKeys := func(regions map[string]string) ExternalKeys {
+		references := ExternalKeys{}
+		for name, region := range regions {
+			reference := newReferences(name)[name]
+			reference.URL += "?region=" + region
+			references[name] = reference
+		}
+		return references
+	}
+	_, err := createWithExternalKeys(t.TempDir(), newMonitorKeys(map[string]string{"monitor-1": "a", "monitor-2": "a"}))
+	require.ErrorContains(t, err, "the keys of all monitors are in the KMS of a")
+	_, err = createWithExternalKeys(t.TempDir(), newMonitorKeys(map[string]string{"monitor-1": "a"}))
+	require.NoError(t, err)
+	d, err := createWithExternalKeys(t.TempDir(), newMonitorKeys(map[string]string{"monitor-1": "a", "monitor-2": "b"}))
+	require.NoError(t, err)
+	_, err = editWithExternalKeys(d, newMonitorKeys(map[string]string{"monitor-3": "b"}),
+		func(staged *Deployment) (*Change, error) { return staged.ReplaceHost("a.example", "d.example") })
+	require.ErrorContains(t, err, "the keys of all monitors are in the KMS of b")
+}
+
 func TestHostReplacementKeepsKeysExternal(t *testing.T) {
 	first := newReferences("node-1", "node-2", "node-3", SequencerKey, GuardianKey)
 	d, err := createWithExternalKeys(t.TempDir(), first)

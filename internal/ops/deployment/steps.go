@@ -65,6 +65,11 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 	if len(d.selectUpdated([]*Instance{d.GetWorker()}, change)) > 0 {
 		steps = append(steps, Step{Title: "If you run workers, copy worker/ to their machines and restart them"})
 	}
+	isMonitor := func(instance *Instance) bool { return instance.Service == Monitor }
+	if d.Chain != nil && slices.ContainsFunc(changed, isMonitor) {
+		steps = append(steps, Step{Title: "If the portal's guardian is a Safe, have it enable a DeputyPauseModule " +
+			"for each new monitor, and disable that of each removed one"})
+	}
 	steps = append(steps, auditStep)
 	if slices.ContainsFunc(changed, (*Instance).isVotingReplica) {
 		peer := d.getVoters(Node)[0].PeerAddress

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/params"
 
@@ -54,6 +55,30 @@ func (r *Reconciler) compareL1(ctx context.Context, cluster *governance.Cluster,
 	for _, account := range underfunded {
 		found.addf(SubjectGas, "%s %s has %s, expected at least %s",
 			account.name, account.address, account.balance, account.minimum)
+	}
+	return r.compareDeputies(ctx, cluster, found)
+}
+
+// compareDeputies does nothing unless the portal's guardian is a Safe. That can have deputies of its own, and a
+// guardian's key needs no module.
+func (r *Reconciler) compareDeputies(ctx context.Context, cluster *governance.Cluster, found *Differences) error {
+	deputies, deputiesError := r.Contracts.ListDeputies(ctx)
+	isAttached, attachedError := r.Contracts.IsAttached(ctx)
+	if err := errors.Join(deputiesError, attachedError); err != nil || deputies == nil {
+		return err
+	}
+	for _, deputy := range deputies {
+		isRetired := r.files.FindHolder(r.files.RetiredInstances, deputy) != nil
+		if isRetired || slices.Contains(cluster.Rules.RevokedKeys, deputy) {
+			found.addf(SubjectPausers, "the retired or revoked key %s can still pause the portal: "+
+				"have the guardian Safe disable its DeputyPauseModule", deputy)
+		}
+	}
+	for _, monitor := range r.files.GetInstances(deployment.Monitor) {
+		if isAttached && !slices.Contains(deputies, monitor.Signer) {
+			found.addf(SubjectPausers, "%s %s cannot pause the portal: "+
+				"have the guardian Safe enable a DeputyPauseModule for it", monitor.Name, monitor.Signer)
+		}
 	}
 	return nil
 }

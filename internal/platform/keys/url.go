@@ -28,6 +28,16 @@ func CheckURL(field, text string) error {
 	return nil
 }
 
+// GetSharedService names the remote service that every host reaches through the URL text. It returns "" if that depends
+// on the host, as a token and the SDK's default region do.
+func GetSharedService(text string) string {
+	parsed, err := parseKeyURL(text)
+	if key, isKMS := parsed.backend.(*kmsKey); isKMS && err == nil {
+		return cmp.Or(key.endpoint, key.region)
+	}
+	return ""
+}
+
 // parseKeyURL quotes no attribute value of a malformed URL, because that could be a PIN.
 func parseKeyURL(text string) (parsed keyURL, err error) {
 	scheme, remainder, _ := strings.Cut(text, ":")
