@@ -96,7 +96,7 @@ function compileContracts(directory) {
   const paths = readdirSync(directory).map((name) => `${directory}/${name}`);
   const sources = Object.fromEntries(paths.map((path) => [path, { content: readText(path) }]));
   const readImport = (/** @type {string} */ path) => ({
-    // A test double imports the OP Stack's trie library, of which one file pins the compiler's version.
+    // A test double imports libraries of the OP Stack, some of which pin the compiler's version.
     contents: readText(path.startsWith("@") ? `node_modules/${path}` : path).replace("solidity 0.8", "solidity ^0.8"),
   });
   const input = JSON.stringify({ language: "Solidity", sources, settings });

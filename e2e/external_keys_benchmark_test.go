@@ -60,7 +60,7 @@ func measureSettlement(
 			require.NoError(b, err)
 			options.ExternalKeys[name] = reference
 		}
-		kms.Delay.Store(int64(50 * time.Millisecond))
+		kms.Delay.Store(int64(signerLatency))
 	}
 	network := devnettest.OpenDevnet(b, options)
 	ctx, cancel := context.WithTimeout(b.Context(), hangTimeout)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -42,7 +43,7 @@ func startWithExternalKeys(t *testing.T) (*l1Harness, *keystest.KMS) {
 		require.NoError(t, err)
 		options.ExternalKeys[name] = reference
 	}
-	slowKMS.Delay.Store(int64(50 * time.Millisecond))
+	slowKMS.Delay.Store(int64(signerLatency))
 	h := &l1Harness{harness: &harness{Devnet: devnettest.OpenDevnet(t, options), t: t, ctx: newHangContext(t)}}
 	var err error
 	h.rollup, err = opstack.NewClient(h.GetNetwork().RollupURL, &h.Domain.Genesis)
@@ -84,9 +85,17 @@ func TestExternalKeysSettleADisputeToL1AndSurviveASignerOutage(t *testing.T) {
 	h.requireSettled(1)
 	h.waitForL1()
 
+	// A slow signer makes only its own voter unready.
+	failingKMS.Delay.Store(int64(2 * time.Second))
+	voters, monitor := h.GetProcesses(deployment.Node), h.GetProcesses(deployment.Monitor)[0]
+	h.waitForSignerGauge(voters[2], 0)
+	require.Error(t, voters[2].CheckReadiness(h.ctx))
+	h.requireSettled(h.getSummary().SealedEpoch + 1)
+	require.NoError(t, errors.Join(voters[0].WaitUntilReady(h.ctx), voters[1].WaitUntilReady(h.ctx)))
+
 	// A voter restarts while its signer hangs, and is then part of every Raft majority.
 	failingKMS.IsSilent.Store(true)
-	voters, monitor := h.GetProcesses(deployment.Node), h.GetProcesses(deployment.Monitor)[0]
+	failingKMS.Delay.Store(0)
 	require.NoError(t, voters[2].Stop())
 	require.NoError(t, voters[2].Start())
 	h.waitForSignerGauge(voters[2], 0)

@@ -58,19 +58,8 @@ func TestL1PaysWithdrawalsThroughALockboxChangeAndAFactoryMigration(t *testing.T
 
 	// The guardian becomes a Safe, with one module for the monitor and one for the guardian's key.
 	safe := stack.InstallSafe()
-	var modules []protocol.Address
-	for _, keystore := range []config.Path{
-		monitorProcess.GetKey().Keystore, h.GetAdminKey(deployment.GuardianKey).Keystore,
-	} {
-		module := stack.CreateDouble("DeputyPause", safe.Address, stack.SuperchainConfig)
-		consent := runClientCommand[struct {
-			Deputy    protocol.Address
-			Signature protocol.Signature
-		}](h.harness, "l1", "deputy", "--module", module.Address.Hex(), "--keystore", string(keystore))
-		module.Call("setDeputy", consent.Deputy, consent.Signature[:])
-		modules = append(modules, module.Address)
-	}
-	safe.Call("setModules", modules)
+	safe.Call("setModules", h.createDeputyModules(stack, safe,
+		monitorProcess.GetKey().Keystore, h.GetAdminKey(deployment.GuardianKey).Keystore))
 
 	stack.MigratePortal()
 	h.requirePortalProblem(protocol.L1FactoryReplaced)
@@ -189,6 +178,22 @@ func TestL1ComparesStockGamesWhileDetachedAndPaysAfterReattaching(t *testing.T) 
 	h.requireOneWeiPayment(target, hash)
 }
 
+// createDeputyModules follows "Let the monitors pause" in docs/op-stack.md, and returns a module for each keystore.
+func (h *l1Harness) createDeputyModules(
+	stack *l1test.Stack, safe l1test.Double, keystores ...config.Path,
+) (modules []protocol.Address) {
+	for _, keystore := range keystores {
+		module := stack.CreateDouble("DeputyPause", safe.Address, stack.SuperchainConfig)
+		consent := runClientCommand[struct {
+			Deputy    protocol.Address
+			Signature protocol.Signature
+		}](h.harness, "l1", "deputy", "--module", module.Address.Hex(), "--keystore", string(keystore))
+		module.Call("setDeputy", consent.Deputy, consent.Signature[:])
+		modules = append(modules, module.Address)
+	}
+	return modules
+}
+
 func (h *l1Harness) newOwnerWallet() *l1.Wallet {
 	owner, err := h.GetAdminKey(deployment.L1OwnerKey).Load()
 	require.NoError(h.t, err)
@@ -253,7 +258,6 @@ func TestChainLeavesForGoodAndTheAgentsGetTheirBondsBack(t *testing.T) {
 	}
 
 	// Step 1. An arbiter root still pays, and the monitor can still pause.
-	const stockGameType = 0
 	stockGame := stack.CreateDouble("StockGame")
 	sendCall(stack.Factory, bindings.Factory.PackSetImplementation(stockGameType, stockGame.Address))
 	safe.Call("execute", stack.Registry.Address, bindings.Registry.PackSetRespectedGameType(stockGameType))
@@ -267,6 +271,17 @@ func TestChainLeavesForGoodAndTheAgentsGetTheirBondsBack(t *testing.T) {
 	})
 	require.EqualValues(t, 1, h.getL1Balance(withdrawals[0].Target).Int64())
 	drill{h.harness}.waitForMonitorSample("arbiter_monitor_can_pause 1")
+
+	// A finalized arbiter game can become the anchor in place of an output root, but not of a super root.
+	proof, err := l1.Read(h.ctx, h.contracts.Portal,
+		bindings.Portal.PackProvenWithdrawals(withdrawals[0].Hash(), wallet.Address()),
+		bindings.Portal.UnpackProvenWithdrawals)
+	require.NoError(t, err)
+	stack.Registry.Call("setAnchorNumber", big.NewInt(time.Now().Unix()))
+	_, err = wallet.EstimateGas(h.ctx, stack.Registry.NewCall("setAnchorState", proof.DisputeGameProxy))
+	require.ErrorContains(t, err, "execution reverted")
+	stack.Registry.Call("setAnchorNumber", new(big.Int))
+	stack.Registry.Call("setAnchorState", proof.DisputeGameProxy)
 
 	// Step 2. No arbiter root pays after the retirement, and no monitor can pause.
 	safe.Call("execute", stack.Registry.Address, bindings.Registry.PackUpdateRetirementTimestamp())

@@ -22,6 +22,15 @@ import (
 func installL1Deployment(t *testing.T) (*operator, *l1.Contracts) {
 	gethBinary := l1test.GetGethBinary(t)
 	o, initCommand := newOperator(t)
+	return o, o.installOnNewL1(gethBinary, func(flags string) {
+		o.runCommand(initCommand + flags)
+		o.reloadManifest()
+	})
+}
+
+// installOnNewL1 passes the L1's flags to runInit.
+func (o *operator) installOnNewL1(gethBinary string, runInit func(flags string)) *l1.Contracts {
+	t := o.t
 	funder := protocol.GenerateSigner()
 	chain, err := devnet.StartL1Chain(o.ctx, geth.Node{Binary: gethBinary, Directory: t.TempDir()}, funder.Address())
 	require.NoError(t, err)
@@ -29,9 +38,8 @@ func installL1Deployment(t *testing.T) (*operator, *l1.Contracts) {
 	chain.SetSchedule(quickL1Schedule)
 	o.environment = []string{"ARBITER_L1_URL=" + chain.URL}
 
-	o.runCommand(fmt.Sprint(initCommand, " --l1-chain-id ", geth.ChainID))
-	o.reloadManifest()
-	owner, err := o.GetAdminKey(deployment.L1OwnerKey).Load()
+	runInit(fmt.Sprint(" --l1-chain-id ", geth.ChainID))
+	owner, err := o.GetAdminKey(deployment.L1OwnerKey).Open(o.ctx, nil)
 	require.NoError(t, err)
 	supply, err := o.GetRollupSupply()
 	require.NoError(t, err)
@@ -48,7 +56,7 @@ func installL1Deployment(t *testing.T) (*operator, *l1.Contracts) {
 	o.waitUntilReady()
 	contracts, err := chain.Client.FindContracts(o.ctx, o.Domain, protocol.Address{})
 	require.NoError(t, err)
-	return o, contracts
+	return contracts
 }
 
 // The compromised host keeps running throughout. It has a prover, a monitor and a relayer.

@@ -5,15 +5,20 @@ import {ArbiterGame} from "../src/ArbiterGame.sol";
 import {IDisputeGameFactory} from "../src/OpStack.sol";
 import {ExpiringPause} from "./ExpiringPause.sol";
 
-/// @title A test double of AnchorStateRegistry 3.3.0, without the anchor and the blacklist.
-/// @dev As there, a new registry retires every earlier game, and a new game type voids no existing game.
+/// @title A test double of AnchorStateRegistry 3.3.0, in which a pause makes no game improper.
+/// @dev As there, a new registry retires every earlier game, and a new game type voids no existing game. The finality
+/// delay has a setter, as in 5.1.0. That setter and `setAnchorNumber` have no access control.
 contract GameRegistry {
     IDisputeGameFactory public immutable disputeGameFactory;
-    uint256 public immutable disputeGameFinalityDelaySeconds;
     ExpiringPause private immutable _superchainConfig;
     uint32 public respectedGameType;
     uint64 public retirementTimestamp = uint64(block.timestamp);
+    uint256 public disputeGameFinalityDelaySeconds;
+    mapping(ArbiterGame game => bool) public disputeGameBlacklist;
+    bytes32 public anchorRoot;
+    uint256 public anchorNumber;
 
+    error AnchorStateRegistry_InvalidAnchorGame();
     error AnchorStateRegistry_Unauthorized();
 
     modifier onlyGuardian() {
@@ -36,15 +41,36 @@ contract GameRegistry {
         retirementTimestamp = uint64(block.timestamp);
     }
 
-    function isGameClaimValid(ArbiterGame game) external view returns (bool) {
+    function blacklistDisputeGame(ArbiterGame game) external onlyGuardian {
+        disputeGameBlacklist[game] = true;
+    }
+
+    function setFinalityDelay(uint256 finalityDelay) external {
+        disputeGameFinalityDelaySeconds = finalityDelay;
+    }
+
+    /// @notice Stands for an initialization. The anchor of super games has a timestamp as its number.
+    function setAnchorNumber(uint256 number) external {
+        anchorNumber = number;
+    }
+
+    function setAnchorState(ArbiterGame game) external {
+        uint256 number = game.l2SequenceNumber();
+        require(isGameClaimValid(game) && number > anchorNumber, AnchorStateRegistry_InvalidAnchorGame());
+        (anchorRoot, anchorNumber) = (game.rootClaim(), number);
+    }
+
+    function isGameClaimValid(ArbiterGame game) public view returns (bool) {
+        uint256 resolutionTime = game.resolvedAt();
         return isGameProper(game) && game.wasRespectedGameTypeWhenCreated()
-            && block.timestamp > game.resolvedAt() + disputeGameFinalityDelaySeconds;
+            && game.status() == ArbiterGame.GameStatus.DEFENDER_WINS && resolutionTime != 0
+            && block.timestamp > resolutionTime + disputeGameFinalityDelaySeconds;
     }
 
     function isGameProper(ArbiterGame game) public view returns (bool) {
         (uint32 gameType, bytes32 rootClaim, bytes memory extraData) = game.gameData();
         (address listed,) = disputeGameFactory.games(gameType, rootClaim, extraData);
         return listed == address(game) && game.anchorStateRegistry() == address(this)
-            && game.createdAt() > retirementTimestamp;
+            && !disputeGameBlacklist[game] && game.createdAt() > retirementTimestamp;
     }
 }

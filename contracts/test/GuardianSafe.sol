@@ -12,6 +12,9 @@ contract GuardianSafe is ISafe {
 
     error UnknownModule();
 
+    /// @dev A Safe without a fallback handler answers any unknown call with success and no data.
+    fallback() external {} // solhint-disable-line no-empty-blocks, payable-fallback
+
     function execute(address target, bytes calldata data) external {
         Address.functionCall(target, data);
     }

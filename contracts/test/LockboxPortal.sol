@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
+import {SafeCall} from "@eth-optimism/contracts-bedrock/src/libraries/SafeCall.sol";
 import {SecureMerkleTrie} from "@eth-optimism/contracts-bedrock/src/libraries/trie/SecureMerkleTrie.sol";
 import {ArbiterGame} from "../src/ArbiterGame.sol";
 import {ILockboxPortal} from "../src/CurrentOpStack.sol";
@@ -14,7 +15,7 @@ interface IGameList {
 
 /// @title A test double of OptimismPortal2 5.x, for the proxy of a portal 3.10.0.
 /// @dev It has no deposits and no access control, and is its own SystemConfig and bridge hook. Without a lockbox, it
-/// holds the ETH and is its own pause identifier. Its storage follows that of portal 3.10.0.
+/// holds the ETH and is its own pause identifier. Its storage follows that of portal 3.10.0. It knows no super games.
 contract LockboxPortal is ILockboxPortal layout at 1000 {
     struct Withdrawal {
         uint256 nonce;
@@ -44,6 +45,7 @@ contract LockboxPortal is ILockboxPortal layout at 1000 {
     bool public isCustomGasToken;
     /// @notice Holds every withdrawal unless it is zero.
     address public bridgeHook;
+    bool private _isPaying;
     mapping(bytes32 hash => bool) public finalizedWithdrawals;
     mapping(bytes32 hash => mapping(address submitter => Proof)) public provenWithdrawals;
     mapping(bytes32 hash => address[]) public proofSubmitters;
@@ -54,6 +56,13 @@ contract LockboxPortal is ILockboxPortal layout at 1000 {
 
     modifier whenNotPaused() {
         require(!paused(), OptimismPortal_CallPaused());
+        _;
+    }
+
+    modifier onlyValid(Withdrawal calldata withdrawal) {
+        require(withdrawal.target != address(this), OptimismPortal_BadTarget());
+        require(ethLockbox == address(0) || withdrawal.target != ethLockbox, OptimismPortal_BadTarget());
+        require(!isCustomGasToken || withdrawal.value == 0, OptimismPortal_NotAllowedOnCGTMode());
         _;
     }
 
@@ -91,10 +100,11 @@ contract LockboxPortal is ILockboxPortal layout at 1000 {
         uint256 gameIndex,
         OutputRootProof calldata output,
         bytes[] calldata nodes
-    ) external whenNotPaused {
+    ) external whenNotPaused onlyValid(withdrawal) {
         (,, ArbiterGame game) = IGameList(disputeGameFactory()).gameAtIndex(gameIndex);
         require(anchorStateRegistry.isGameProper(game), OptimismPortal_ImproperDisputeGame());
         require(game.wasRespectedGameTypeWhenCreated(), OptimismPortal_InvalidDisputeGame());
+        require(game.status() != ArbiterGame.GameStatus.CHALLENGER_WINS, OptimismPortal_InvalidDisputeGame());
         require(block.timestamp > game.createdAt(), OptimismPortal_InvalidProofTimestamp());
         require(game.rootClaim() == keccak256(abi.encode(output)), OptimismPortal_InvalidOutputRootProof());
         bytes32 hash = _hashWithdrawal(withdrawal);
@@ -110,11 +120,14 @@ contract LockboxPortal is ILockboxPortal layout at 1000 {
     function finalizeWithdrawalTransactionExternalProof(Withdrawal calldata withdrawal, address submitter)
         external
         whenNotPaused
+        onlyValid(withdrawal)
     {
+        require(!_isPaying, OptimismPortal_NoReentrancy());
         bytes32 hash = _hashWithdrawal(withdrawal);
         Proof memory proof = provenWithdrawals[hash][submitter];
         require(!finalizedWithdrawals[hash], OptimismPortal_AlreadyFinalized());
         require(proof.timestamp != 0, OptimismPortal_Unproven());
+        require(proof.timestamp > proof.game.createdAt(), OptimismPortal_InvalidProofTimestamp());
         require(block.timestamp > proof.timestamp + proofMaturityDelaySeconds, OptimismPortal_ProofNotOldEnough());
         require(anchorStateRegistry.isGameClaimValid(proof.game), OptimismPortal_InvalidRootClaim());
         finalizedWithdrawals[hash] = true;
@@ -147,13 +160,15 @@ contract LockboxPortal is ILockboxPortal layout at 1000 {
         return proofSubmitters[hash].length;
     }
 
-    function disputeGameBlacklist(address) external pure returns (bool) {
-        return false;
+    function disputeGameBlacklist(ArbiterGame game) external view returns (bool) {
+        return anchorStateRegistry.disputeGameBlacklist(game);
     }
 
     function completeWithdrawalTransaction(Withdrawal calldata withdrawal) public {
-        // solhint-disable-next-line avoid-low-level-calls
-        (bool success,) = withdrawal.target.call{value: withdrawal.value}(withdrawal.data);
+        _isPaying = true;
+        bool success =
+            SafeCall.callWithMinGas(withdrawal.target, withdrawal.gasLimit, withdrawal.value, withdrawal.data);
+        _isPaying = false;
         // solhint-disable-next-line avoid-tx-origin
         require(success || tx.origin != address(1), OptimismPortal_GasEstimation());
         emit WithdrawalFinalized(_hashWithdrawal(withdrawal), success);

@@ -34,12 +34,18 @@ type Double struct {
 	stack    *Stack
 }
 
-// Call sends a transaction of the stack's owner, which must succeed.
-func (d Double) Call(method string, arguments ...any) {
+// NewCall returns the call of a method.
+func (d Double) NewCall(method string, arguments ...any) l1.Call {
 	d.stack.t.Helper()
 	data, err := d.artifact.ABI.Pack(method, arguments...)
 	require.NoError(d.stack.t, err)
-	d.stack.sendCall(l1.Call{Description: d.artifact.Name + "." + method, To: d.Address, Data: data})
+	return l1.Call{Description: d.artifact.Name + "." + method, To: d.Address, Data: data}
+}
+
+// Call sends a transaction of the stack's owner, which must succeed.
+func (d Double) Call(method string, arguments ...any) {
+	d.stack.t.Helper()
+	d.stack.sendCall(d.NewCall(method, arguments...))
 }
 
 // Stack is the governance of a chain whose portal and SuperchainConfig are test doubles of the current OP Stack's.
