@@ -152,6 +152,8 @@ type dependencies struct {
 	nonVotingIDs sync.Map
 	// provenSignerVersions maps the ID of a peer to the result of Options.VerifyVoterProof.
 	provenSignerVersions sync.Map
+	// outdatedPeerError is the first refusal of a peer that lacks Options.MinPeerRuleVersion.
+	outdatedPeerError atomic.Pointer[error]
 }
 
 // New locks the data directory. The caller must call Run, which releases it.

@@ -221,9 +221,11 @@ func (n *Incarnation) saveProgress(ctx context.Context) error {
 // checkServing returns an error unless the state may be shown to clients.
 func (n *Incarnation) checkServing() error {
 	firstIndex := n.barriers.firstCompletedIndex.Load()
-	switch {
+	switch outdatedPeerError := n.dependencies.outdatedPeerError.Load(); {
 	case n.hashes.hasHashMismatch.Load():
 		return ErrHashMismatch
+	case firstIndex == 0 && outdatedPeerError != nil:
+		return *outdatedPeerError
 	case firstIndex == 0,
 		!n.hashes.isConfirmed(max(firstIndex, n.initialCommitIndex), n.dependencies.id, n.GetState().Members.VoterIDs):
 		return errCatchingUp

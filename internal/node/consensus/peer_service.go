@@ -266,10 +266,14 @@ func (s *peerService) getSnapshotSource(name string, request peerapi.SnapshotReq
 // error has no ReasonRuleVersion, so that one upgraded member does not end the processes of a working majority.
 func (d *dependencies) checkPeerVersion(name string, supported peerapi.MaxRuleVersion) error {
 	err := CheckRuleVersion(name, supported, d.publisher.getState().RuleVersion)
-	if err == nil && supported.Get() < d.options.MinPeerRuleVersion {
-		return fmt.Errorf("%q runs release %d, which cannot run beside the release of %q: upgrade every replica to "+
-			"release %d first, or stop all of them and upgrade them together",
-			name, supported.Get(), d.options.Name, d.options.MinPeerRuleVersion)
+	if err != nil || supported.Get() >= d.options.MinPeerRuleVersion {
+		return err
+	}
+	err = newRecoveringError(fmt.Sprintf("%q runs release %d, which cannot run beside the release of %q: upgrade "+
+		"every replica to release %d first, or stop all of them and upgrade them together",
+		name, supported.Get(), d.options.Name, d.options.MinPeerRuleVersion))
+	if d.outdatedPeerError.CompareAndSwap(nil, &err) {
+		d.options.Logger.Error("refusing a peer", "error", err)
 	}
 	return err
 }

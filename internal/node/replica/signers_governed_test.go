@@ -305,16 +305,10 @@ func TestVoterThatIsLostUnderRuleVersion2CanBeRemoved(t *testing.T) {
 func TestUpgradedVoterLeavesAnOutdatedMajorityUnharmed(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := startOutdatedCluster(t, 1)
-		upgraded, outdated := cluster.nodes[0], cluster.nodes[1]
+		upgraded := cluster.nodes[0]
 		upgraded.start()
 		require.Never(t, func() bool { return upgraded.GetStatus().Ready }, 10*time.Second, pollInterval)
-		client, err := upgraded.dial(outdated.settings.ClientTLS(upgraded.member.Name))
-		require.NoError(t, err)
-		defer client.Close()
-		handshake := outdated.getHandshake()
-		handshake.MaxRuleVersion = protocol.RuleVersion2
-		_, _, err = client.OpenRaftStream(t.Context(), handshake)
-		require.ErrorContains(t, err, "runs release 2, which cannot run beside")
+		require.Contains(t, upgraded.GetStatus().Detail, "runs release 2, which cannot run beside")
 		for _, n := range cluster.nodes[1:] {
 			require.EqualValues(t, protocol.RuleVersion2, n.readSummary().RuleVersion)
 		}
