@@ -11,22 +11,15 @@ import (
 	"testing"
 	"time"
 
+	"arbiter/internal/platform/metricstest"
+
 	"github.com/stretchr/testify/require"
 )
 
 func (f *fixture) countProofs(t *testing.T) int { return f.countJobs(t, "OK") }
 
-func (f *fixture) countJobs(t *testing.T, code string) (count int) {
-	families, err := f.runtime.Registry.Gather()
-	require.NoError(t, err)
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			if family.GetName() == "arbiter_executor_jobs_total" && metric.GetLabel()[0].GetValue() == code {
-				count += int(metric.GetCounter().GetValue())
-			}
-		}
-	}
-	return count
+func (f *fixture) countJobs(t *testing.T, code string) int {
+	return int(metricstest.ReadValues(t, f.runtime.Registry, "arbiter_executor_jobs_total")[code])
 }
 
 func TestResultFromBeforeTheSealIsSignedOnlyWithItsSeal(t *testing.T) {

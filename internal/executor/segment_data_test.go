@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/metricstest"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/rolluptest"
@@ -22,21 +23,6 @@ func (f *fixture) startDataWorker(t *testing.T, changes ...func(*WorkerConfig)) 
 	}
 	require.NoError(t, settings.Validate())
 	return rolluptest.StartService(t, RunWorker, settings)
-}
-
-// countReceivedBytes returns arbiter_data_received_bytes_total by source.
-func countReceivedBytes(t *testing.T, runtime *service.Runtime) map[string]float64 {
-	families, err := runtime.Registry.Gather()
-	require.NoError(t, err)
-	sizes := map[string]float64{}
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			if family.GetName() == "arbiter_data_received_bytes_total" {
-				sizes[metric.GetLabel()[0].GetValue()] = metric.GetCounter().GetValue()
-			}
-		}
-	}
-	return sizes
 }
 
 func (f *fixture) waitForPlacement(t *testing.T, memberCount float64) {
@@ -63,7 +49,7 @@ func TestSecondWorkerProvesFromTheDataOfTheFirst(t *testing.T) {
 	f.waitForGauge(t, fleetSlotsMetric, 3)
 	f.requireProof(t, 2)
 	f.requireProof(t, 7)
-	received := countReceivedBytes(t, second)
+	received := metricstest.ReadValues(t, second.Registry, "arbiter_data_received_bytes_total")
 	require.Zero(t, received["rollup"])
 	require.Positive(t, received["peer"])
 }

@@ -1,17 +1,15 @@
 package rollup
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
@@ -79,12 +77,7 @@ func computeNodeID(settings *Config) (string, error) {
 func ListMethods() map[string][]reflect.Type {
 	methods := map[string][]reflect.Type{}
 	for namespace, receiver := range newNamespaces(nil, nil, 0) {
-		for method := range reflect.TypeOf(receiver).Methods() {
-			name := namespace + "_" + strings.ToLower(method.Name[:1]) + method.Name[1:]
-			methods[name] = slices.DeleteFunc(slices.Collect(method.Type.Ins())[1:], func(parameter reflect.Type) bool {
-				return parameter == reflect.TypeFor[context.Context]()
-			})
-		}
+		maps.Copy(methods, gateway.ListMethods(namespace, receiver))
 	}
 	return methods
 }

@@ -17,6 +17,7 @@ import (
 
 	"arbiter/internal/node/nodetest"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/metricstest"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/chain"
@@ -72,17 +73,8 @@ func addPruningFollower(g *testGroup) *member {
 	return follower
 }
 
-func sumGauges(t *testing.T, runtime *service.Runtime, name string) (sum float64) {
-	families, err := runtime.Registry.Gather()
-	require.NoError(t, err)
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			if family.GetName() == name {
-				sum += metric.GetGauge().GetValue()
-			}
-		}
-	}
-	return sum
+func sumGauges(t *testing.T, runtime *service.Runtime, name string) float64 {
+	return metricstest.SumValues(t, runtime.Registry, name)
 }
 
 func countSkippedBlocks(t *testing.T, m *member) float64 {

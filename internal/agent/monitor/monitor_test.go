@@ -19,6 +19,7 @@ import (
 	"arbiter/internal/harness/rollupproxy"
 	"arbiter/internal/node/nodetest"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/metricstest"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -59,21 +60,7 @@ func (f *fixture) restartMonitor() {
 
 // readGauges maps the label value of each series of a metric to its value.
 func (f *fixture) readGauges(name string) map[string]float64 {
-	families, err := f.runtime.Registry.Gather()
-	require.NoError(f.t, err)
-	values := map[string]float64{}
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			key := ""
-			for _, label := range metric.GetLabel() {
-				key = label.GetValue()
-			}
-			if family.GetName() == name {
-				values[key] = metric.GetGauge().GetValue()
-			}
-		}
-	}
-	return values
+	return metricstest.ReadValues(f.t, f.runtime.Registry, name)
 }
 
 // waitForAlerts waits until exactly the expected alerts fire.

@@ -18,6 +18,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/metricstest"
 	"arbiter/protocol"
 )
 
@@ -205,7 +206,7 @@ func TestIdleConnectionsDoNotLockOutNewcomer(t *testing.T) {
 		t.Cleanup(func() { _ = conn.Close() })
 	}
 	require.True(t, postMessage(t, url, formatRequest("arbiter_ping")).Get("result").Bool())
-	require.InDelta(t, 16, sumGauge(t, registry, "arbiter_api_connections"), 0)
+	require.InDelta(t, 16, metricstest.SumValues(t, registry, "arbiter_api_connections"), 0)
 }
 
 func TestTLS(t *testing.T) {

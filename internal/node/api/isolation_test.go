@@ -20,22 +20,10 @@ import (
 	"arbiter/client"
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/metricstest"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
-
-func sumGauge(t *testing.T, registry *prometheus.Registry, name string) (sum float64) {
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			if family.GetName() == name {
-				sum += metric.GetGauge().GetValue()
-			}
-		}
-	}
-	return sum
-}
 
 func depositBonds(t *testing.T, chain *nodetest.Chain, count int) {
 	var deposits []*protocol.Submission
@@ -68,8 +56,9 @@ func TestBondedAgentConnectsAndSettlesWhilePublicHandshakesWait(t *testing.T) {
 			}
 		})
 	}
-	require.Eventually(t, func() bool { return sumGauge(t, registry, "arbiter_api_connections") > floodCount/2 },
-		time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return metricstest.SumValues(t, registry, "arbiter_api_connections") > floodCount/2
+	}, time.Minute, 10*time.Millisecond)
 
 	chain.Client = nodetest.OpenClient(t, client.Options{
 		Endpoints: []string{url}, TLS: trust, Identity: chain.Prover, GenesisHash: chain.Domain.GenesisHash,
@@ -83,17 +72,8 @@ func TestBondedAgentConnectsAndSettlesWhilePublicHandshakesWait(t *testing.T) {
 	require.Less(t, int(finishedCount.Load()), floodCount)
 }
 
-func getWorkSeconds(t *testing.T, registry *prometheus.Registry, class string) (seconds float64) {
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			if family.GetName() == "arbiter_admission_work_seconds_total" && metric.GetLabel()[0].GetValue() == class {
-				seconds = metric.GetCounter().GetValue()
-			}
-		}
-	}
-	return seconds
+func getWorkSeconds(t *testing.T, registry *prometheus.Registry, class string) float64 {
+	return metricstest.ReadValues(t, registry, "arbiter_admission_work_seconds_total")[class]
 }
 
 // gatedReplica blocks reads of the history while its gate is locked.
