@@ -40,6 +40,8 @@ type elector struct {
 
 	// campaignAt is when a replica that knows no leader starts its next pre-vote.
 	campaignAt time.Duration
+	// canYield is set from the loss of a leader until yieldCampaign has postponed campaignAt.
+	canYield bool
 	// voteEndsAt is when the current term's vote has failed, apart from the time that the disks take. It can be 0.
 	voteEndsAt time.Duration
 	// syncSeenAt is when isWaitingForDisks last saw a running fsync that a vote needs.
@@ -64,9 +66,30 @@ func (e *elector) observeMessage(message *raftpb.Message) {
 	if (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && message.GetTerm() >= e.node.status.GetTerm() {
 		e.silence.observeLeader(e.node.now, message.GetFrom())
 	}
+	if kind == raftpb.MsgPreVote {
+		e.yieldCampaign(message)
+	}
 	if kind == raftpb.MsgVote {
 		e.orderRivals(message)
 	}
+}
+
+// yieldCampaign postpones the first campaign of a follower that grants request. The grant passes the log writer, so a
+// pre-vote of its own could overtake it, be granted too, and split the vote. It yields only once, because the sender
+// may be unable to reach a majority.
+func (e *elector) yieldCampaign(request *raftpb.Message) {
+	status := e.node.raw.BasicStatus()
+	if e.canYield && status.RaftState == raft.StateFollower && status.Lead == raft.None && e.compareLog(request) <= 0 {
+		e.canYield = false
+		e.campaignAt = max(e.campaignAt, e.node.now+campaignInterval+2*e.getRoundTrip())
+	}
+}
+
+// compareLog returns 1 if this replica's log is more recent than that of a candidate, and -1 if it is less recent.
+func (e *elector) compareLog(request *raftpb.Message) int {
+	lastIndex, _ := e.node.log.LastIndex()
+	lastTerm, _ := e.node.log.Term(lastIndex)
+	return cmp.Or(cmp.Compare(lastTerm, request.GetLogTerm()), cmp.Compare(lastIndex, request.GetIndex()))
 }
 
 // orderRivals keeps two candidates of one term from splitting the next vote too. The one with the more recent log, or
@@ -76,10 +99,7 @@ func (e *elector) orderRivals(request *raftpb.Message) {
 	if node.status.RaftState != raft.StateCandidate || request.GetTerm() != node.status.GetTerm() {
 		return
 	}
-	lastIndex, _ := node.log.LastIndex()
-	lastTerm, _ := node.log.Term(lastIndex)
-	precedence := cmp.Or(cmp.Compare(lastTerm, request.GetLogTerm()), cmp.Compare(lastIndex, request.GetIndex()),
-		cmp.Compare(request.GetFrom(), node.id))
+	precedence := cmp.Or(e.compareLog(request), cmp.Compare(request.GetFrom(), node.id))
 	firstCampaignAt := node.now + e.electionTimeout/4 + 2*e.getRoundTrip()
 	if precedence < 0 {
 		e.campaignAt = max(e.campaignAt, firstCampaignAt+e.electionTimeout/2+2*e.getRoundTrip())
@@ -106,6 +126,7 @@ func (e *elector) forgetLeader(peerID uint64) {
 		return
 	}
 	_ = node.raw.ForgetLeader() // It cannot fail.
+	e.canYield = true
 	isPeer := func(id uint64) bool { return id == peerID }
 	rank := slices.Index(slices.DeleteFunc(slices.Clone(node.getApplied().Members.VoterIDs), isPeer), node.id)
 	// The first delay lets the other followers notice the loss too.

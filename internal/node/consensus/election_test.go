@@ -79,3 +79,30 @@ func TestCandidatesOfASplitVoteCampaignAgainInOrder(t *testing.T) {
 		require.GreaterOrEqual(t, <-delays-firstDelay, testElectionTimeout/2)
 	})
 }
+
+// The grant passes the log writer, so the follower's own pre-vote would overtake it, and be granted too.
+func TestFollowerYieldsItsCampaignToTheFirstPreVoteThatItGrants(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		leader, others := cluster.findLeader()
+		others[0].commit()
+		states := make(chan raft.StateType, 2)
+		others[0].getIncarnation().router.inbox.push(func(l *loop) {
+			l.elector.forgetLeader(leader.GetID())
+			l.elector.observeStatus()
+			lastIndex, _ := l.store.Log.LastIndex()
+			lastTerm, _ := l.store.Log.Term(lastIndex)
+			for range cap(states) {
+				l.elector.campaignAt = l.node.now
+				l.step(&raftpb.Message{
+					Type: raftpb.MsgPreVote.Enum(), From: new(others[1].GetID()), To: &l.node.id,
+					Term: new(l.node.status.GetTerm() + 1), Index: &lastIndex, LogTerm: &lastTerm,
+				})
+				l.elector.campaignIfDue()
+				states <- l.node.raw.BasicStatus().RaftState
+			}
+		})
+		require.Equal(t, raft.StateFollower, <-states)
+		require.Equal(t, raft.StatePreCandidate, <-states, "the sender may be unable to reach a majority")
+	})
+}
