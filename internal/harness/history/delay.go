@@ -166,8 +166,9 @@ func (d *delayChecker) checkProposalDelay(opening, proposal protocol.Result) {
 	d.report.MaxProposalDelayMs = max(d.report.MaxProposalDelayMs, delay.Milliseconds())
 	if delay > limit {
 		d.reportViolation(PromiseHonestProposal,
-			"epoch %d was opened by a %s at %s and proposed at %s: %s outside outages, limit %s",
-			proposal.Epoch, opening.Kind, start, end, delay, limit)
+			"epoch %d was opened by a %s (sent at %s, committed at %s) and proposed (sent at %s, committed at %s): "+
+				"%s outside outages, limit %s", proposal.Epoch, opening.Kind, start, d.findCommitTime(opening),
+			d.writes[proposal.ID].firstSent, end, delay, limit)
 	}
 }
 
