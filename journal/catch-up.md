@@ -102,6 +102,32 @@ Linux already limits the queue. A buffer in a router would cost 869c424 more, wh
   the comparison had waited for 256 KB of the other lane.
 - A full disk ended the process in Pebble, because the log's creation no longer came first.
 
+## The small gap has no fixed cost to remove
+
+A voter that lacks 50 MB of 5 GB has 1.0 s to reach 80% of the link. One more run, on four cores of a machine with a load average of 75,
+took 9.1 s, or 8%:
+
+| phase | s |
+|---|---|
+| from the start of the process to the first byte | 0.3 |
+| the comparison, with the transfer beside it | 8.4 |
+| from opening the new state until the script, which polls every 0.2 s, sees it ready | 0.4 |
+
+The guess that timers or handshakes take the time was wrong. The comparison is proportional to the state, and its profile is flat: 47% in
+Pebble's two scans, 19% in the fingerprints, and 8% in verifying the tables. Three bounds each exceed 1.0 s, so no tuning meets the target.
+
+- The 80 MB of fingerprints take 1.3 s on the link.
+- The state is read three times, and those system calls alone take about 4 s of CPU time, scaled from `BenchmarkComparison`.
+- A voter verifies its 5 GB before it votes, which takes about 2 s of CPU time, even if it lacks nothing.
+
+| option | why it was not built |
+|---|---|
+| skip the tables that are older than the voter's index | Compactions erase sequence numbers and tombstones, and it would trust a disk that can hold a fork. |
+| keep a log of 6% of the state, whose replay takes as long as a comparison | Every restart would scan up to 300 MB of log, and the verification would remain. |
+
+The log already has the last 10 s and the last 20,000 entries, so a gap of 50 MB needs a comparison only if its entries average under 2.5 KB. A voter
+that was down for that many entries of ordinary traffic is back a few seconds later than the link allows. The target stays missed.
+
 ## Not done
 
 A damaged base is discarded whole, although most of it may be intact. Every timed run had its data in memory, so a cold disk is
