@@ -129,8 +129,9 @@ func (h *harness) attackNextEpoch(genesis protocol.Summary) protocol.Uint64 {
 		chain.AppendEpoch(checkpoints)
 	}
 	plan := adversary.Plan{
-		Seed: adversary.NewSeed(1), Correct: chain.FindClaim(epoch), ChooseSegment: func(index int) int { return index },
-		RootCounts: slices.Repeat([]int{1}, attackedSegmentCount),
+		Seed: adversary.NewSeed(1), Correct: chain.FindClaim(epoch),
+		ChooseSegment: func(index int) int { return index },
+		RootCounts:    slices.Repeat([]int{1}, attackedSegmentCount),
 	}
 	attackers := plan.SignAttackers(h.Domain)
 	require.NoError(h.t, adversary.BondIdentities(h.ctx, h.Client, h.Custodian, adversary.ListIdentities(attackers)...))

@@ -101,5 +101,6 @@ func addTimelineRows(table *cliutil.Table, t *timeline.Timeline) {
 		}
 	}
 	table.AddRow()
-	table.AddRow(fmt.Sprintf("Recorded by %s, with %d tasks and %d omitted.", t.Replica, len(t.Tasks), t.OmittedTaskCount))
+	table.AddRow(fmt.Sprintf("Recorded by %s, with %d tasks and %d omitted.",
+		t.Replica, len(t.Tasks), t.OmittedTaskCount))
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/node/api"
+	"arbiter/internal/node/recorder"
 	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/service"
 )
@@ -26,10 +27,13 @@ const (
 // serveAPIs serves the API on publicListener, and on private_listen if that is set, until ctx ends. The two servers
 // share no accept queue, connection table, worker or budget.
 // The private one grants no priority by itself: its clients authenticate as they would on the public one.
-func (c *Config) serveAPIs(ctx context.Context, publicListener net.Listener, options api.Options) error {
+func (c *Config) serveAPIs(
+	ctx context.Context, publicListener net.Listener, options api.Options, timelines *recorder.Recorder,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	startServer := func(name string, listener *connlimit.FairListener, options api.Options) {
 		options.Registerer = prometheus.WrapRegistererWith(prometheus.Labels{"listener": name}, options.Registerer)
+		options.Dashboard = timelines.NewHandler(options.Dashboard)
 		group.Go(func() error { return api.Serve(ctx, listener, options) })
 	}
 	if c.PrivateListen != "" {

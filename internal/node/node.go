@@ -110,7 +110,6 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	if err != nil {
 		return err
 	}
-	apiOptions.Dashboard = timelines.NewHandler(apiOptions.Dashboard)
 	member.RegisterMetrics(runtime.Registry)
 	runtime.SetReadiness(member.CheckReady)
 	runtime.Logger.Info("listening", "name", c.Name, "rpc", rpcListener.Addr(), "peer", peerListener.Addr())
@@ -120,7 +119,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	group.Go(func() error { return member.Run(replicaContext, peerListener) })
 	group.Go(func() error {
 		waitForStartup(ctx, member)
-		return c.serveAPIs(ctx, rpcListener, apiOptions)
+		return c.serveAPIs(ctx, rpcListener, apiOptions, timelines)
 	})
 	group.Go(func() error { return bonds.Run(ctx) })
 	group.Go(func() error { return timelines.Run(ctx) })

@@ -84,8 +84,7 @@ func Analyze(input Input) *Timeline {
 		Phases: input.ListPhases(input.NowUnixMs), Outages: append([]Outage{}, input.Outages...),
 		Proofs: []Proof{}, Tasks: []Task{}, OmittedTaskCount: input.OmittedTaskCount,
 	}
-	result.Epoch = input.Epoch
-	result.IsComplete = !slices.ContainsFunc(result.Phases, func(phase Phase) bool { return phase.IsOpen })
+	result.Epoch, result.IsComplete = input.Epoch, input.IsComplete()
 	for index := range result.Phases {
 		if a.phase = &result.Phases[index]; a.phase.Name != PhaseProofs {
 			a.dividePhase()
@@ -96,7 +95,7 @@ func Analyze(input Input) *Timeline {
 	if result.DelayMs >= minDelayMs {
 		result.Cause = result.Causes[0]
 	}
-	result.CriticalPath = describeCriticalPath(result, &input.Record)
+	result.CriticalPath = describeCriticalPath(result)
 	return result
 }
 

@@ -26,7 +26,9 @@ func newInput(delaysMs map[Milestone]int64) Input {
 		Epoch: 412, Delivery: Delivery{LastMilestone: Paid, HoldMs: 60 * second}, WindowMs: 600 * second,
 		ParentResolvedUnixMs: 1, UsualMs: map[PhaseName]int64{PhaseBlocks: 99 * second, PhaseFinalization: 0},
 	}
-	durationsMs := map[Milestone]int64{FirstBlock: second, LastBlock: 99 * second, Deadline: 600 * second, Cleared: 60 * second}
+	durationsMs := map[Milestone]int64{
+		FirstBlock: second, LastBlock: 99 * second, Deadline: 600 * second, Cleared: 60 * second,
+	}
 	var nowUnixMs int64
 	for milestone := range MilestoneCount {
 		nowUnixMs += durationsMs[milestone] + delaysMs[milestone]
@@ -75,11 +77,14 @@ func TestEachDelayHasItsCause(t *testing.T) {
 		}, Cause{Kind: CauseRollupOutage}},
 		"lost majority beside a harmless rollup outage": {Deadline, func(i *Input) {
 			i.Outages = []Outage{
-				newOutage(ServiceRollup, "", 200*second, 300*second), newOutage(ServiceMajority, "node-2", 300*second, 81*second),
+				newOutage(ServiceRollup, "", 200*second, 300*second),
+				newOutage(ServiceMajority, "node-2", 300*second, 81*second),
 			}
 		}, Cause{Kind: CauseLostMajority, Machine: "node-2"}},
-		"correct claim after a wrong one": {Resolved, func(i *Input) { i.LateClaimMs = delayMs }, Cause{Kind: CauseProposer}},
-		"no endorsement":                  {Resolved, func(i *Input) { i.LacksEndorsement = true }, Cause{Kind: CauseProposer}},
+		"correct claim after a wrong one": {Resolved, func(i *Input) {
+			i.LateClaimMs = delayMs
+		}, Cause{Kind: CauseProposer}},
+		"no endorsement": {Resolved, func(i *Input) { i.LacksEndorsement = true }, Cause{Kind: CauseProposer}},
 		"earlier epoch": {Resolved, func(i *Input) {
 			i.ParentResolvedUnixMs = deadlineMs + delayMs
 		}, Cause{Kind: CauseEarlierEpoch}},
@@ -160,7 +165,8 @@ func TestCancelledTaskOfASlowWorkerIsBlamed(t *testing.T) {
 	assert.Equal(t, Cause{CauseSlowWorker, "slow", 29_700}, result.Cause)
 	result.AddTasks(input, true)
 	assert.Equal(t, []string{"execute", "leaf"}, []string{result.Tasks[0].Kind, result.Tasks[1].Kind})
-	assert.Equal(t, []Proof{{0, Interval{deadlineMs - second, deadlineMs + 40*second, false}, 3, 11_300}}, result.Proofs)
+	span := Interval{deadlineMs - second, deadlineMs + 40*second, false}
+	assert.Equal(t, []Proof{{0, span, 3, 11_300}}, result.Proofs)
 }
 
 func TestUsualVariationAndGapsAreNoDelay(t *testing.T) {
@@ -210,7 +216,8 @@ func TestCausesAddUpToTheDelay(t *testing.T) {
 		input.HasPortal, input.LateClaimMs = rapid.Bool().Draw(t, "portal"), drawSeconds(50)*second
 		for range drawSeconds(6) {
 			service := rapid.SampledFrom(services).Draw(t, "service")
-			input.Outages = append(input.Outages, newOutage(service, "", drawSeconds(1500)*second, drawSeconds(200)*second))
+			input.Outages = append(input.Outages,
+				newOutage(service, "", drawSeconds(1500)*second, drawSeconds(200)*second))
 		}
 		withoutTasks := Analyze(input)
 		for range drawSeconds(20) {
@@ -240,7 +247,9 @@ func TestFleetComesFromThePlanningExecutor(t *testing.T) {
 			SlotCounts: SlotCounts{SlotCount: 4, ComputingCount: computingCount, IdleCount: 4 - computingCount},
 		}
 	}
-	planned := []Machine{newMachine("e2", 4, StateActive), newMachine("a", 1, StateActive), newMachine("a", 0, StateSilent)}
+	planned := []Machine{
+		newMachine("e2", 4, StateActive), newMachine("a", 1, StateActive), newMachine("a", 0, StateSilent),
+	}
 	standby := []Machine{newMachine("e1", 0, StateActive), newMachine("a", 0, StateActive)}
 	fleet := MergeFleet(map[string]*Report{
 		"e1": {Machines: standby}, "e2": {Machines: planned, BacklogCPUMs: 60_000}, "e3": nil,

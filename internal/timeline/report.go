@@ -74,7 +74,8 @@ func mergeMachines(reports map[string]*Report) []Machine {
 		}
 	}
 	slices.SortFunc(answers, func(a, b *Report) int {
-		return cmp.Or(cmp.Compare(b.BacklogCPUMs, a.BacklogCPUMs), cmp.Compare(a.Cursor.InstanceID, b.Cursor.InstanceID))
+		return cmp.Or(cmp.Compare(b.BacklogCPUMs, a.BacklogCPUMs),
+			cmp.Compare(a.Cursor.InstanceID, b.Cursor.InstanceID))
 	})
 	// Workers that one executor lists under the same name stay apart.
 	machines, sources := []Machine{}, map[string]*Report{}

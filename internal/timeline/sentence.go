@@ -31,9 +31,9 @@ var causeClauses = map[CauseKind]string{
 }
 
 // describeCriticalPath returns one sentence.
-func describeCriticalPath(t *Timeline, record *Record) string {
+func describeCriticalPath(t *Timeline) string {
 	verb := "was"
-	if !record.IsComplete() {
+	if !t.IsComplete {
 		verb = "is so far"
 	}
 	sentence := fmt.Sprintf("Epoch %d %s on time", t.Epoch, verb)

@@ -101,7 +101,7 @@ type Summary struct {
 	Cause Cause `json:"cause"`
 	// CriticalPath says the same in one sentence.
 	CriticalPath string `json:"criticalPath"`
-	// IsComplete is set once the last phase has ended.
+	// IsComplete is set once the last phase has ended, apart from a portal's hold, which can have no delay.
 	IsComplete bool `json:"complete"`
 }
 

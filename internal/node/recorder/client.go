@@ -23,7 +23,9 @@ import (
 const maxTimelineSize = 32 << 20
 
 // FetchTimeline asks the replicas at urls, and returns the timeline of the one that has observed the most.
-func FetchTimeline(ctx context.Context, urls []string, tlsConfig *tls.Config, epoch uint64) (*timeline.Timeline, error) {
+func FetchTimeline(
+	ctx context.Context, urls []string, tlsConfig *tls.Config, epoch uint64,
+) (*timeline.Timeline, error) {
 	client := newHTTPClient(tlsConfig)
 	defer client.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(ctx)

@@ -33,19 +33,23 @@ var (
 	// namePattern excludes the colon, and so IPv6 addresses and ports.
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,80}$`)
 	// addressPattern matches an IP address within a host name, such as ip-10-0-0-5.
-	addressPattern = regexp.MustCompile(`\d{1,3}([._-]\d{1,3}){3}|[[:xdigit:]]{1,4}(-[[:xdigit:]]{0,4}){7}|[[:xdigit:]-]*--[[:xdigit:]]*`)
+	addressPattern = regexp.MustCompile(
+		`\d{1,3}([._-]\d{1,3}){3}|[[:xdigit:]]{1,4}(-[[:xdigit:]]{0,4}){7}|[[:xdigit:]-]*--[[:xdigit:]]*`)
+	// domainPattern matches a host name's domain, and captures the random suffix of a worker's default ID.
+	domainPattern = regexp.MustCompile(`\..*?(-[[:xdigit:]]+)?$`)
 
 	taskKinds = []string{
-		tasklog.KindProof, tasklog.KindExecute, tasklog.KindLeaf, tasklog.KindJoin, tasklog.KindWrap, tasklog.KindConfirm,
+		tasklog.KindProof, tasklog.KindExecute, tasklog.KindLeaf, tasklog.KindJoin, tasklog.KindWrap,
+		tasklog.KindConfirm,
 	}
 	taskOutcomes  = []string{tasklog.OutcomeDone, tasklog.OutcomeCancelled, tasklog.OutcomeFailed}
 	machineStates = []string{timeline.StateActive, timeline.StateSilent, timeline.StatePenalized}
 )
 
-// getPublicName returns a worker's ID, unless that could hold an address or be mistaken for an executor's name.
+// getPublicName returns a worker's ID without any address or domain. It replaces one that is an executor's name.
 func (r *Recorder) getPublicName(id string) string {
 	if _, isExecutor := r.options.Executors[id]; !isExecutor && namePattern.MatchString(id) {
-		return addressPattern.ReplaceAllString(id, "x")
+		return cmp.Or(domainPattern.ReplaceAllString(addressPattern.ReplaceAllString(id, "x"), "$1"), "worker")
 	}
 	digest := sha256.Sum256([]byte(id))
 	return fmt.Sprintf("worker-%x", digest[:3])
@@ -133,9 +137,18 @@ func isPlausible(task *tasklog.Record, now time.Time) bool {
 		task.EndedAt.Before(now.Add(pollTimeout)) && task.EndedAt.After(now.Add(-maxTaskSpan))
 }
 
+// acceptsTask keeps a worker from displacing the executors' tasks, and from stretching the timeline.
+func (e *epochEntry) acceptsTask(task *tasklog.Record, isFromExecutor bool) bool {
+	if isFromExecutor {
+		return e.TaskCount < maxTaskCount
+	}
+	return e.TaskCount < maxWorkerTaskCount &&
+		task.ReadyAt.Add(pollTimeout).UnixMilli() >= e.Times[timeline.FirstBlock]
+}
+
 // addTasks appends the tasks of open epochs to their files, and then advances the executor's cursor.
 func (r *Recorder) addTasks(executor string, report *timeline.Report, offset time.Duration, now time.Time) {
-	segmentCount := r.options.Replica.Domain().Genesis.SegmentCount()
+	segmentCount := r.options.Replica.Domain().SegmentCount()
 	tasks := slices.Concat(report.OwnTasks, report.WorkerTasks)
 	for index := range tasks {
 		if tasks[index].ShiftTimes(offset); index < len(report.OwnTasks) {
@@ -149,15 +162,12 @@ func (r *Recorder) addTasks(executor string, report *timeline.Report, offset tim
 	r.history.update(func() {
 		isStarted = r.history.isStarted
 		for index := 0; isStarted && index < len(tasks); index++ {
-			task, limit := &tasks[index], maxWorkerTaskCount
-			if index < len(report.OwnTasks) {
-				limit = maxTaskCount
-			}
+			task := &tasks[index]
 			entry := r.history.entries[task.Epoch]
 			if entry == nil || entry.IsClosed || int(task.Segment) > segmentCount || !isPlausible(task, now) {
 				continue
 			}
-			if entry.isChanged = true; entry.TaskCount >= limit {
+			if entry.isChanged = true; !entry.acceptsTask(task, index < len(report.OwnTasks)) {
 				entry.OmittedTaskCount++
 				continue
 			}

@@ -41,13 +41,18 @@ type responseCache struct {
 	turn *semaphore.Weighted
 	// compressor requires the turn.
 	compressor *gzip.Writer
-	mutex      sync.Mutex
-	responses  map[string]response
+	// retained counts the bytes that clients are still reading.
+	retained  *semaphore.Weighted
+	mutex     sync.Mutex
+	responses map[string]response
 }
 
 func newResponseCache() *responseCache {
 	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
-	return &responseCache{turn: semaphore.NewWeighted(1), compressor: compressor, responses: map[string]response{}}
+	return &responseCache{
+		turn: semaphore.NewWeighted(1), compressor: compressor, retained: semaphore.NewWeighted(maxRetainedSize),
+		responses: map[string]response{},
+	}
 }
 
 // findBody also removes the expired responses.
@@ -95,12 +100,12 @@ type server struct {
 	*Recorder
 	// Timelines have their own cache, so that requests for them delay no other route.
 	timelines, lists *responseCache
-	retained         *semaphore.Weighted
 }
 
 // NewHandler returns a handler that serves the recorder's routes, and passes all other requests to next.
+// Each handler has its own limits.
 func (r *Recorder) NewHandler(next http.Handler) http.Handler {
-	s := &server{r, newResponseCache(), newResponseCache(), semaphore.NewWeighted(maxRetainedSize)}
+	s := &server{r, newResponseCache(), newResponseCache()}
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	mux.HandleFunc("GET "+timeline.TimelinesPath+"/{epoch}", s.serveTimeline)
@@ -152,12 +157,12 @@ func (s *server) serveCached(
 	if !isCompressed {
 		size += decompressorSize
 	}
-	if err != nil || !s.retained.TryAcquire(size) {
+	if err != nil || !cache.retained.TryAcquire(size) {
 		writer.Header().Set("Retry-After", "1")
 		writeError(writer, http.StatusServiceUnavailable, "the replica is busy with other timelines")
 		return
 	}
-	defer s.retained.Release(size)
+	defer cache.retained.Release(size)
 	var content io.Reader = bytes.NewReader(body)
 	if isCompressed {
 		writer.Header().Set("Content-Encoding", "gzip")

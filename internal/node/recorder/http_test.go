@@ -99,7 +99,8 @@ func TestFetchPrefersTheReplicaThatObservedMost(t *testing.T) {
 		if name != "empty" {
 			deadline := recordLateEpoch(r)
 			if name == "with a gap" {
-				r.history.addOutage(timeline.ServiceRecorder, name, timeline.NewInterval(deadline, deadline.Add(time.Minute)))
+				gap := timeline.NewInterval(deadline, deadline.Add(time.Minute))
+				r.history.addOutage(timeline.ServiceRecorder, name, gap)
 			}
 		}
 	}
@@ -154,7 +155,8 @@ func BenchmarkLoadTimeline(b *testing.B) {
 	}
 	r.saveChanges()
 	for b.Loop() {
-		result, err := FetchTimeline(b.Context(), []string{startServer(b, openRecorder(b, directory, Config{}))}, nil, 1)
+		url := startServer(b, openRecorder(b, directory, Config{}))
+		result, err := FetchTimeline(b.Context(), []string{url}, nil, 1)
 		require.NoError(b, err)
 		require.Len(b, result.Tasks, taskCount)
 	}

@@ -98,7 +98,9 @@ func (r *Recorder) Run(ctx context.Context) error {
 }
 
 // pollEndpoints calls read for all endpoints at once, and returns the results of those that have answered in time.
-func pollEndpoints[E, T any](ctx context.Context, endpoints []E, read func(context.Context, E) (T, error)) (results []T) {
+func pollEndpoints[E, T any](
+	ctx context.Context, endpoints []E, read func(context.Context, E) (T, error),
+) (results []T) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var mutex sync.Mutex

@@ -142,10 +142,10 @@ func TestNothingIsWrittenBeforeTheReplicaIsReady(t *testing.T) {
 func TestFilesAreKeptForThirtyDaysWithinTheSizeLimit(t *testing.T) {
 	s := store{directory: t.TempDir(), logger: slog.Default()}
 	now := time.Now()
-	for epoch, days := range map[uint64]time.Duration{8: 31, 9: 29, 10: 2, 11: 1} {
+	for epoch, days := range map[uint64]int{8: 31, 9: 29, 10: 2, 11: 1} {
 		for suffix, size := range map[string]int{entrySuffix: 100, tasksSuffix: 2 * blockSize} {
 			require.NoError(t, os.WriteFile(s.getPath(epoch, suffix), make([]byte, size), 0o600))
-			require.NoError(t, os.Chtimes(s.getPath(epoch, suffix), now, now.Add(-days*24*time.Hour)))
+			require.NoError(t, os.Chtimes(s.getPath(epoch, suffix), now, now.AddDate(0, 0, -days)))
 		}
 	}
 	s.removeOldFiles(now, 4*blockSize)
@@ -213,6 +213,7 @@ func TestWorkersRecordsAreUntrusted(t *testing.T) {
 		func(task *tasklog.Record) { task.StartedAt = task.EndedAt.Add(time.Second) },
 		func(task *tasklog.Record) { task.EndedAt = time.Now().Add(time.Hour) },
 		func(task *tasklog.Record) { task.CPUTime = -1 },
+		func(task *tasklog.Record) { task.ReadyAt = task.ReadyAt.Add(-time.Hour) },
 	} {
 		task := valid
 		change(&task)
@@ -227,14 +228,15 @@ func TestWorkersRecordsAreUntrusted(t *testing.T) {
 	require.Len(t, stored, 2)
 	assert.Equal(t, "executor-1", stored[1].Worker)
 	assert.WithinDuration(t, valid.EndedAt.Add(time.Second), stored[1].EndedAt, 0)
-	assert.Equal(t, 2, r.history.entries[1].OmittedTaskCount)
+	assert.Equal(t, 3, r.history.entries[1].OmittedTaskCount)
 }
 
 func TestPublicNamesHaveNoAddress(t *testing.T) {
 	r := openRecorder(t, t.TempDir(), Config{})
 	for id, expected := range map[string]string{
 		"gpu-17-4f2a":                   `^gpu-17-4f2a$`,
-		"ip-10-0-0-5.ec2.internal-4f2a": `^ip-x.ec2.internal-4f2a$`,
+		"ip-10-0-0-5.ec2.internal-4f2a": `^ip-x-4f2a$`,
+		"w1.eu-west.corp":               `^w1$`,
 		"192.168.1.20-4f2a":             `^x-4f2a$`,
 		"fd00--5-4f2a":                  `^x-4f2a$`,
 		"fd00::5":                       `^worker-\w{6}$`,

@@ -23,7 +23,8 @@ const (
 type replicaState struct {
 	protocol.Summary
 	windowMs protocol.Uint64
-	// firstDeadlines has the deadline of the oldest claim of some epochs, and resolvedDeadlines that of the resolved one.
+	// firstDeadlines has the deadline of the oldest claim of some epochs, and resolvedDeadlines that of the
+	// claim which has resolved.
 	firstDeadlines, resolvedDeadlines map[uint64]protocol.Uint64
 	// lacksEndorsement is that of the first unresolved epoch, if it is past its deadline.
 	lacksEndorsement bool

@@ -44,7 +44,9 @@ func newTraceExporter(url, replica string, logger *slog.Logger) (*traceExporter,
 // exportTimeline queues one trace, and does not block.
 func (e *traceExporter) exportTimeline(t *timeline.Timeline) {
 	tracer := e.provider.Tracer("arbiter/timeline")
-	addSpan := func(parent context.Context, name string, i timeline.Interval, fields ...attribute.KeyValue) context.Context {
+	addSpan := func(
+		parent context.Context, name string, i timeline.Interval, fields ...attribute.KeyValue,
+	) context.Context {
 		ctx, span := tracer.Start(parent, name,
 			trace.WithTimestamp(time.UnixMilli(i.StartUnixMs)), trace.WithAttributes(fields...))
 		span.End(trace.WithTimestamp(time.UnixMilli(i.EndUnixMs)))
@@ -70,7 +72,8 @@ func (e *traceExporter) exportTimeline(t *timeline.Timeline) {
 	}
 	proofs := map[uint32]context.Context{}
 	for _, proof := range t.Proofs {
-		proofs[proof.Segment] = addSpan(proofPhase, "proof", proof.Interval, attribute.Int("segment", int(proof.Segment)))
+		proofs[proof.Segment] = addSpan(proofPhase, "proof", proof.Interval,
+			attribute.Int("segment", int(proof.Segment)))
 	}
 	for _, task := range t.Tasks {
 		addSpan(proofs[task.Segment], task.Kind,
