@@ -1,7 +1,7 @@
 package placement
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 )
@@ -60,7 +60,7 @@ func (p *Placer) Announce(id MemberID, host string, announcement Announcement, n
 	m := p.members[id]
 	if m == nil {
 		m = &member{id: id, failedSources: map[*member]time.Time{}, accusers: map[*member]time.Time{}}
-		p.members[id] = m
+		p.members[id], p.sorted = m, slices.Insert(p.sorted, p.findIndex(id), m)
 		p.recordChange(now)
 	}
 	m.Announcement, m.host, m.isStale = announcement, host, true
@@ -78,16 +78,20 @@ func (p *Placer) Announce(id MemberID, host string, announcement Announcement, n
 // RemoveMember forgets a member. Its stripes go to others.
 func (p *Placer) RemoveMember(id MemberID, now time.Time) {
 	if p.members[id] != nil {
+		index := p.findIndex(id)
+		p.sorted = slices.Delete(p.sorted, index, index+1)
 		delete(p.members, id)
 		p.recordChange(now)
 	}
 }
 
+// findIndex returns the index in sorted that a member has, or would have.
+func (p *Placer) findIndex(id MemberID) int {
+	index, _ := slices.BinarySearchFunc(p.sorted, id, func(m *member, id MemberID) int { return cmp.Compare(m.id, id) })
+	return index
+}
+
 func (p *Placer) recordChange(now time.Time) {
-	p.sorted = p.sorted[:0]
-	for _, id := range slices.Sorted(maps.Keys(p.members)) {
-		p.sorted = append(p.sorted, p.members[id])
-	}
 	if p.firstChangeTime.IsZero() {
 		p.firstChangeTime = now
 	}
