@@ -323,3 +323,27 @@ func BenchmarkValidityBacklog(b *testing.B) {
 		b.ReportMetric(s.waitForJobs(s.submitBacklog(200, 60, fleet.ClassOptional)...).Seconds(), "simulated-s")
 	}
 }
+
+// The fleet proves one segment in almost every slot, and other processes take a part of one slot's core.
+func TestSlightlySlowSlotDelaysASaturatedFleetLittle(t *testing.T) {
+	t.Parallel()
+	measureDelay := func(index int, speed float64) time.Duration {
+		s := newSimulation(t, cost.Default, 1, 1, 1)
+		s.PlanInterval = 30 * ms
+		for range 64 {
+			s.StartKeylessWorker(1)
+		}
+		jobs := s.submitEpoch(1, 60, fleet.ClassRequired)
+		s.AdvanceTo(500 * ms)
+		s.Workers[index].Speed = speed
+		return s.waitForJobs(jobs...)
+	}
+	baseline := measureDelay(0, 1)
+	for _, speed := range []float64{0.6, 0.76, 0.81, 0.86, 0.89, 0.92} {
+		var longest time.Duration
+		for index := 0; index < 67; index += 6 {
+			longest = max(longest, measureDelay(index, speed))
+		}
+		assert.Less(t, longest-baseline, 2*time.Second, "speed %g", speed)
+	}
+}

@@ -17,8 +17,8 @@ const (
 	// overdueFactor times its planned duration, plus stallTimeout, is the time after which a task is stalled, whatever
 	// its worker reports.
 	overdueFactor = 3
-	// A task has lagged once it is behind its plan by minLag plus a tenth of its cost. That keeps a short pause from
-	// costing a long task twice.
+	// A task has lagged once it is behind its plan by minLag plus a twentieth of its cost. That keeps a short pause
+	// from costing a long task twice.
 	minLag = 250 * time.Millisecond
 )
 
@@ -55,7 +55,7 @@ func (p *Planner) measureSpeed(r *run) {
 	measured := min(max(0, float64(r.CPUTime-r.sample.CPUTime)/float64(duration)), 1)
 	r.sample = r.Progress
 	if r.hasLagged() {
-		r.speed = roundSpeed(measured)
+		r.speed = max(measured, minSpeed)
 	}
 	w := r.worker
 	if p.now.Sub(w.speedTime) >= speedLifetime {
@@ -101,7 +101,7 @@ func (p *Planner) reviewSpeeds() {
 func (p *Planner) isSlow(w *Worker) bool { return w.speed < p.typicalSpeed/4 }
 
 func (r *run) hasLagged() bool {
-	return r.ElapsedTime-scaleDuration(r.CPUTime, 1/r.plannedSpeed) >= minLag+r.cost/10
+	return r.ElapsedTime-scaleDuration(r.CPUTime, 1/r.plannedSpeed) >= minLag+r.cost/20
 }
 
 // isLate reports whether a copy of a task would finish much earlier. A leaf's copy is expensive, so it must halve the

@@ -11,6 +11,9 @@ import (
 
 // shortenTail splits the long leaves of the first group, or else those of its class. It reports whether it did.
 func (r *round) shortenTail() bool {
+	if r.copyLastStragglers(getFirstGroup(r.jobs)) {
+		return true
+	}
 	reservedCount := r.reservedCount
 	r.reservedCount = r.firstReservedCount
 	if r.splitLongLeaves(getFirstGroup(r.jobs)) {
@@ -18,6 +21,37 @@ func (r *round) shortenTail() bool {
 	}
 	r.reservedCount = reservedCount
 	return r.splitLongLeaves(getFirstClass(r.jobs))
+}
+
+// copyLastStragglers queues the blocks of each straggler that would outlast its group even with that further work. In a
+// saturated fleet, slots become idle too late for splitLongLeaves. It reports whether there was one.
+func (r *round) copyLastStragglers(group []*Job) (hasCopied bool) {
+	var stragglers []*run
+	var work, longest time.Duration
+	for _, j := range group {
+		work += r.getUnassignedWork(j)
+		for _, leaf := range j.proof.runs {
+			switch {
+			case leaf.Kind != fleet.KindLeaf || j.proof.getLeadingJob() != j || !r.isActive(j, leaf):
+			case r.isStraggler(leaf):
+				stragglers, work = append(stragglers, leaf), work+leaf.cost
+			default:
+				longest = max(longest, r.getRemainingTime(leaf))
+			}
+		}
+	}
+	if len(stragglers) == 0 || longest == 0 || group[0].IsBeforeSeal {
+		return false
+	}
+	const joinCount = 4
+	endTime := max(longest, r.getHorizon(group[0], work, false)) + joinCount*r.model.Join() + fleet.ReportInterval
+	for _, leaf := range stragglers {
+		if r.getRemainingTime(leaf) > endTime {
+			r.markLate(leaf)
+			hasCopied = true
+		}
+	}
+	return hasCopied
 }
 
 // splitLongLeaves gives up the longest leaves of jobs if the idle slots would redo them in much less time than they
@@ -84,7 +118,7 @@ func (r *round) listLongLeaves(jobs []*Job) (leaves []*run, longest time.Duratio
 // isStraggler reports whether a task has been slower than planned for some time. It is copied and not cancelled,
 // because it may recover.
 func (r *round) isStraggler(leaf *run) bool {
-	return leaf.hasLagged() && leaf.speed < r.typicalSpeed*3/4
+	return leaf.hasLagged() && leaf.speed < r.typicalSpeed*0.95
 }
 
 // getLoss returns what giving up a leaf takes from its proof's budget. A fault takes nothing, and neither does work
