@@ -88,7 +88,7 @@
 //   - worker_new_ids: The same, but it returns under a new ID after at most 600 ms.
 //   - worker_oversized: Reports with too many bytes, slots or tasks. The executor must end each such stream.
 //   - worker_false_slots: Offers one executor after another 1,024 slots that ignore their orders, so the planner
-// changes.
+//     changes.
 //
 // With --restores, or if --faults names one of its kinds, the voters write an archive, and one more group hits that.
 //
