@@ -93,7 +93,7 @@ func (h *harness) waitForPhase(epoch protocol.Uint64, name timeline.PhaseName) t
 	})
 }
 
-// requireCause checks what the command says about an epoch whose phases have ended.
+// requireCause checks what the command and the dashboard say about an epoch whose phases have ended.
 func (h *harness) requireCause(epoch protocol.Uint64, kind timeline.CauseKind, clause string) timeline.Timeline {
 	h.t.Helper()
 	argument := fmt.Sprint(uint64(epoch))
@@ -112,6 +112,7 @@ func (h *harness) requireCause(epoch protocol.Uint64, kind timeline.CauseKind, c
 		require.GreaterOrEqual(t, index, 0)
 		require.Equal(t, kind, summaries[index].Cause.Kind)
 	}, hangTimeout, 100*time.Millisecond)
+	h.requireCauseOnPage(result, clause)
 	return result
 }
 

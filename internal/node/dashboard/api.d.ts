@@ -102,10 +102,35 @@ declare namespace Api {
 
   type Interval = { startUnixMs: number; endUnixMs: number; open?: boolean };
   type Outage = Interval & { service: string; machine?: string; description: string };
+  type Cause = { kind: string; machine?: string; durationMs: number };
+  type EpochDelay = { epoch: number; delayMs: number; cause: Cause; criticalPath: string; complete: boolean };
+  type Phase = Interval & { name: string; delayMs: number };
+  type Proof = Interval & Record<"segment" | "tasks", number>;
+  type Task = Record<"kind" | "machine" | "outcome", string> &
+    Record<"segment" | "readyUnixMs" | "startUnixMs" | "dataUnixMs" | "endUnixMs" | "cpuMs", number>;
+  type Timeline = EpochDelay & {
+    replica: string;
+    phases: Phase[];
+    causes: Cause[];
+    outages: Outage[];
+    proofs: Proof[];
+    tasks: Task[];
+    omittedTasks: number;
+  };
+  type SlotCounts = Record<"slots" | "computing" | "waiting" | "idle", number>;
+  type Machine = SlotCounts & { name: string; executor?: boolean; speed: number; state: string };
+  type Fleet = SlotCounts &
+    Record<"timeUnixMs" | "backlogCpuMs" | "backlogEndUnixMs" | "executors" | "workers" | "inactive", number> & {
+      machines: Machine[];
+    };
 
   /** The result of each route below /v1/ (internal/timeline/types.go). */
   interface Records {
     outages: Outage[];
+    fleet: Fleet;
+    timelines: EpochDelay[];
+    /** The route is /v1/timelines/EPOCH. */
+    timeline: Timeline;
   }
 
   /** The result of each route below /lookup/ (handler.go). */

@@ -20,7 +20,7 @@ type page struct {
 	proxy *faultProxy
 }
 
-func openPage(t *testing.T, replica api.Replica, settings dashboard.Config) *page {
+func openPage(t testing.TB, replica api.Replica, settings dashboard.Config) *page {
 	return openPageOf(t, newServerOptions(replica, settings))
 }
 
@@ -28,7 +28,7 @@ func newServerOptions(replica api.Replica, settings dashboard.Config) api.Option
 	return api.Options{Replica: replica, Dashboard: dashboard.New(settings, nil)}
 }
 
-func openPageOf(t *testing.T, server api.Options) *page {
+func openPageOf(t testing.TB, server api.Options) *page {
 	proxy := startFaultProxy(t, nodetest.ServeAPI(t, server))
 	p := &page{Page: browsertest.OpenPage(t, proxy.URL), proxy: proxy}
 	p.WaitForText("#totals", `Resolved epoch`)
@@ -37,7 +37,8 @@ func openPageOf(t *testing.T, server api.Options) *page {
 
 func evaluateScript[T any](p *page, format string, args ...any) T {
 	p.T.Helper()
-	result, err := chromedp.Run(p.Context, chromedp.Evaluate[T](fmt.Sprintf(format, args...), chromedp.EvalAwaitPromise))
+	script := fmt.Sprintf(format, args...)
+	result, err := chromedp.Run(p.Context, chromedp.Evaluate[T](script, chromedp.EvalAwaitPromise))
 	require.NoError(p.T, err)
 	return result
 }

@@ -164,7 +164,8 @@ func TestLinksHistoryAndFocus(t *testing.T) {
 	p.closeDialog()
 	p.openRoute("unknown", `"unknown" is not a page`)
 	p.closeDialog()
-	_, _ = chromedp.Run(p.Context, chromedp.Evaluate[bool](`history.back(), true`)) // Leaving the page can abort the call.
+	// Leaving the page can abort the call.
+	_, _ = chromedp.Run(p.Context, chromedp.Evaluate[bool](`history.back(), true`))
 	p.WaitForScript("location.href", `^about:blank$`)
 
 	p.RunActions(chromedp.Navigate(p.proxy.URL + "/#evidence/1"))

@@ -1,4 +1,4 @@
-// Package dashboard serves the embedded web page that shows a cluster's roots, disputes, ledger and replicas.
+// Package dashboard serves the embedded web page that shows a cluster's roots, disputes, delays, fleet and replicas.
 // The page calls only the replica that served it, which relays its lookups in the bridge and the rollup.
 package dashboard
 

@@ -32,7 +32,7 @@ type faultProxy struct {
 }
 
 // startFaultProxy returns a proxy of targetURL, or a server of only the overridden methods if that is empty.
-func startFaultProxy(t *testing.T, targetURL string) *faultProxy {
+func startFaultProxy(t testing.TB, targetURL string) *faultProxy {
 	target, err := url.Parse(targetURL)
 	require.NoError(t, err)
 	forwarder := httputil.NewSingleHostReverseProxy(target)

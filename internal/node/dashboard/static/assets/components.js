@@ -2,6 +2,7 @@
 
 import { abbreviateHash } from "./abbreviations.js";
 import { createElement } from "./dom.js";
+import { replaceControlCharacters } from "./format.js";
 /** @import { Content } from "./dom.js" */
 
 /** @param {string} className @param {...Content} children */
@@ -33,6 +34,12 @@ export function createSection(title, ...children) {
 /** @param {string} text */
 export function createCode(text) {
   return createElement("code", {}, text);
+}
+
+/** A worker chooses its name, so the element limits its width and isolates its direction. @param {string} name */
+export function createName(name) {
+  const text = replaceControlCharacters(name);
+  return createElement("bdi", { class: "name", title: text }, text);
 }
 
 /** main.js handles the button's clicks. @param {string} text */

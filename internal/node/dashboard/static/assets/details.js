@@ -63,8 +63,10 @@ function showRoute() {
   setContent("details-title", view?.title ?? "Unknown link");
   details.setLoader(
     () => view?.load(...parameters) ?? Promise.reject(createInputError(name, "a page of the dashboard")),
+    view?.isLocal,
   );
   // The link that had the focus has been removed with the previous view.
   if (dialog.open) getElement("details-title").focus();
   else dialog.showModal();
+  dialog.scrollTop = 0;
 }

@@ -36,3 +36,18 @@ export function formatDuration(milliseconds) {
   else if (minutes > 0) text = `${minutes}m ${seconds % 60}s`;
   return text.replace(/ 0.$/, "");
 }
+
+/** Like formatDuration, for a measured time that may be below a second. @param {number} milliseconds */
+export function formatSpan(milliseconds) {
+  return milliseconds < 1000 ? `${Math.round(milliseconds)}ms` : formatDuration(milliseconds);
+}
+
+/** Returns the time of day in the browser's time zone. @param {number} unixMs */
+export function formatClockTime(unixMs) {
+  return new Date(unixMs).toTimeString().slice(0, "00:00:00".length);
+}
+
+/** Makes visible the characters with which a worker's name could reverse or hide other text. @param {string} text */
+export function replaceControlCharacters(text) {
+  return text.replace(/[\p{Cc}\p{Cf}]/gu, "\ufffd");
+}

@@ -11,8 +11,10 @@ import { state } from "./state.js";
 /**
  * @typedef {object} Subject
  * @property {() => Promise<Content[]>} load
+ * @property {boolean} isLocal The content is from the replica's own records, which need no quorum.
  * @property {boolean} [isLoading]
- * @property {{ content: Element, timeMs: number, usesCache: boolean }} [loaded] timeMs is the start of the load.
+ * @property {{ content: Element, timeMs: number, usesCache: boolean, renderedAge?: string }} [loaded]
+ *   timeMs is the start of the load.
  * @property {RpcError} [failure]
  */
 
@@ -27,8 +29,8 @@ export class LiveRegion {
   }
 
   /** Discards the content at once, and any answer for it that is still to come. @param {Subject["load"]} [load] */
-  setLoader(load) {
-    this.#subject = load && { load };
+  setLoader(load, isLocal = false) {
+    this.#subject = load && { load, isLocal };
     this.renderContent();
     this.reloadContent().catch(reportError);
   }
@@ -56,9 +58,12 @@ export class LiveRegion {
 
   renderContent() {
     if (!this.#subject) return setContent(this.#id);
-    const { loaded, failure } = this.#subject;
+    const { loaded, failure, isLocal } = this.#subject;
     if (!loaded) return setContent(this.#id, failure ? createFailure(failure) : createParagraph("muted", "Loading…"));
-    const age = failure || state.failure || loaded.usesCache ? "overdue" : classifyAge(loaded.timeMs);
+    const lacksQuorum = !isLocal && (state.failure || loaded.usesCache);
+    const age = failure || lacksQuorum ? "overdue" : classifyAge(loaded.timeMs);
+    if (loaded.renderedAge === age) return;
+    loaded.renderedAge = age;
     const warning = `Not current: last updated at ${new Date(loaded.timeMs).toLocaleTimeString()}.`;
     return setContent(
       this.#id,

@@ -1,13 +1,16 @@
 // The page's polling loop and its event handlers.
 
+import { loadDelayChart } from "./delays.js";
 import { pollDelivery } from "./delivery.js";
 import { details, initializeDetails } from "./details.js";
 import { getElement, setContent } from "./dom.js";
+import { loadFleetSummary } from "./fleet.js";
 import { formatInteger } from "./format.js";
 import { classifyAge, recordRoundTrip, recordVisibility } from "./freshness.js";
 import { hasQuorum, renderConnection } from "./health.js";
 import { countColumns } from "./layout.js";
 import { pageCache } from "./lists.js";
+import { LiveRegion } from "./live.js";
 import { getUrlParameter, setUrlParameter } from "./location.js";
 import { renderNotices } from "./notices.js";
 import { createEliminationTable, createRootTable, renderDeployment, renderLedger, renderTotals } from "./panels.js";
@@ -20,7 +23,8 @@ import { renderBacklog, renderTree } from "./tree.js";
 
 const pollIntervalMs = 1000;
 const countdownIntervalMs = 100;
-const liveRegions = [searchResults, details];
+const [delays, fleet] = [new LiveRegion("delay-chart"), new LiveRegion("fleet-summary")];
+const liveRegions = [searchResults, details, delays, fleet];
 
 /** The tree's first epoch. null follows the oldest dispute or unresolved epoch. @type {number | null} */
 let selectedEpoch = null;
@@ -143,5 +147,7 @@ const linkedEpoch = matchInteger(getUrlParameter("from"));
 if (linkedEpoch !== undefined) selectedEpoch = Number(linkedEpoch);
 initializeSearch();
 initializeDetails();
+delays.setLoader(() => loadDelayChart(getElement("delay-chart").clientWidth), true);
+fleet.setLoader(loadFleetSummary, true);
 pollReplica();
 pollDelivery(pollIntervalMs);

@@ -56,7 +56,7 @@ export async function lookUpValue(name, ...parameters) {
  * @returns {Promise<Api.Records[Name] | null>}
  */
 export async function getRecord(name, suffix = "") {
-  const value = await fetchJson(`v1/${name}${suffix}`, {}, null);
+  const value = await fetchJson(`v1/${name === "timeline" ? "timelines" : name}${suffix}`, {}, null);
   if (value?.error) throw new RpcError("overloaded", value.error.message);
   return value;
 }

@@ -135,9 +135,9 @@ function describeCountdown(finalInMs, bridge, l1, step = "") {
   return createAnswer("pending", `Final in ${formatTime(finalInMs)}`, explanation);
 }
 
-/** Returns undefined without an answer from a rollup node. @param {Api.Epoch} epoch */
+/** Returns undefined while the rollup is down. @param {Api.Epoch} epoch */
 function estimateSealMs({ l2BlockNumber }) {
-  if (!state.schedule) return undefined;
+  if (!state.schedule || state.outages?.some(({ service }) => service === "rollup")) return undefined;
   const blockCount = Math.max(0, Number(l2BlockNumber) - Number(state.schedule.finalizedBlock));
   return (blockCount * Number(state.schedule.blockIntervalNs)) / 1e6;
 }

@@ -6,6 +6,7 @@ import {
   createCopyable,
   createFields,
   createLink,
+  createLinkRow,
   createParagraph,
   createSection,
   createShortHash,
@@ -18,17 +19,19 @@ import { scanLength, scanList, scanPendingClaims } from "./lists.js";
 import { createClaimTable, createEliminationTable } from "./panels.js";
 import { parseHex, parseInteger } from "./parse.js";
 import { loadAccountResult, loadClaimResult, loadEpochResult } from "./results.js";
-import { callMethod } from "./rpc.js";
+import { callMethod, catchRpcError, RpcError } from "./rpc.js";
+import { getTimeline, loadTimelineSections } from "./timeline.js";
 
 const maxTableLength = 25;
 
 /** @param {string} text an epoch number */
 export async function loadEpoch(text) {
   const number = parseInteger(text, "an epoch number");
-  const [result, epoch, eliminations] = await Promise.all([
+  const [result, epoch, eliminations, timeline] = await Promise.all([
     loadEpochResult(number),
     callMethod("getEpoch", number),
     loadRecentEliminations(),
+    loadEmbeddedTimeline(number),
   ]);
   const content = [result];
   if (epoch.root) {
@@ -42,11 +45,19 @@ export async function loadEpoch(text) {
   }
   return [
     ...content,
+    ...timeline,
     createEliminationSection(
       "Eliminated in this epoch",
       eliminations.filter((item) => item.epoch === epoch.epoch),
     ),
   ];
+}
+
+/** A replica that is too busy to serve the timeline still shows the rest of the epoch. @param {bigint} epoch */
+async function loadEmbeddedTimeline(epoch) {
+  const timeline = await getTimeline(epoch).catch(catchRpcError);
+  if (timeline instanceof RpcError) return [createLinkRow({ Timeline: `timeline/${epoch}` })];
+  return timeline ? loadTimelineSections(timeline) : [];
 }
 
 /** @param {string} text a claim ID */

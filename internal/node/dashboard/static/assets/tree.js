@@ -9,8 +9,9 @@ import { computeEdgePath, computeLayout } from "./layout.js";
 
 /** @typedef {{ nowMs: number, windowMs: number }} Clock Arbiter time and the challenge window. */
 
-/** The tree's height only grows, so that the panels below do not move each time a dispute ends. */
-let reservedHeight = 0;
+/** The tree keeps its height for this long, so that the panels below do not move each time a dispute ends. */
+const reservationMs = 10_000;
+let reservation = { height: 0, endMs: 0 };
 
 const maxListedDisputes = 10;
 
@@ -35,8 +36,10 @@ export function renderTree(epochs, clock) {
     ...columns.map(({ epoch, labelBox }) => setBox(createEpochLabel(epoch), labelBox)),
     ...nodes.map((node) => setBox(createNode(node, clock), node.box)),
   );
-  reservedHeight = Math.max(reservedHeight, height);
-  tree.style.height = `${reservedHeight}px`;
+  if (height >= reservation.height || Date.now() > reservation.endMs) {
+    reservation = { height, endMs: Date.now() + reservationMs };
+  }
+  tree.style.height = `${reservation.height}px`;
   setContent("tree", tree);
 }
 

@@ -10,6 +10,8 @@ import {
   createParagraph,
   createShortHash,
 } from "./components.js";
+import { loadDelays } from "./delays.js";
+import { loadFleet } from "./fleet.js";
 import { formatAmount, formatCount, formatInteger } from "./format.js";
 import { loadDescending } from "./lists.js";
 import { createClaimTable, createEliminationTable, createRootTable } from "./panels.js";
@@ -18,23 +20,30 @@ import { parseHex, parseInteger } from "./parse.js";
 import { loadBlockResult, loadTransactionResult } from "./results.js";
 import { callMethod } from "./rpc.js";
 import { loadAddress, loadClaim, loadEpoch, loadWithdrawals } from "./subjects.js";
+import { loadMachines, loadProofs, loadProofTasks, loadTimeline } from "./timeline.js";
 /** @import { Content } from "./dom.js" */
 
 const pageSize = 25;
 
-/** @type {Map<string, { title: string, load: (...parameters: string[]) => Promise<Content[]> }>} */
+/** @type {Map<string, { title: string, isLocal?: boolean, load: (...parameters: string[]) => Promise<Content[]> }>} */
 export const views = new Map(
   Object.entries({
     address: { title: "Address", load: loadAddress },
     block: { title: "Block", load: loadBlock },
     children: { title: "Pending claims with one parent", load: loadChildren },
     claim: { title: "Claim", load: loadClaim },
+    delays: { title: "Delays of recent epochs", load: loadDelays, isLocal: true },
     eliminations: { title: "Eliminations", load: loadEliminations },
     epoch: { title: "Epoch", load: loadEpoch },
     evidence: { title: "Elimination evidence", load: loadEvidence },
+    fleet: { title: "Proving fleet", load: loadFleet, isLocal: true },
+    machines: { title: "Machines of an epoch, slowest first", load: loadMachines, isLocal: true },
     parameters: { title: "Parameters", load: loadParameters },
+    proofs: { title: "Proofs of an epoch, latest first", load: loadProofs, isLocal: true },
     root: { title: "Root certificate", load: loadRoot },
     roots: { title: "Resolved roots", load: loadRoots },
+    tasks: { title: "Tasks of a proof", load: loadProofTasks, isLocal: true },
+    timeline: { title: "Timeline", load: loadTimeline, isLocal: true },
     transaction: { title: "Transaction", load: loadTransaction },
     withdrawal: { title: "Withdrawal", load: loadTransaction },
     withdrawals: { title: "Older withdrawals", load: loadWithdrawals },
