@@ -11,3 +11,18 @@ withdrawal hash, and `bridge import` held every release of a bridge's record, wi
 | import of one record or file | **Read it in pages** | Chosen. A file is read twice, so that an invalid one still marks nothing as spent |
 | import of a deployment with stopped bridges | Submit every record in full after the list | The arbiter ignores repetitions, but the import must also know which held releases the list lacks |
 | | **Keep the union of the records in a temporary store** | Chosen. It reuses the bridge's own store |
+
+## Measurements
+
+`TestLongListOfReleasesIsCopiedAndRestored` with 5,000,000 releases, shortened to these steps, and with the earlier binary added.
+Each has one run. All processes shared three cores of a busy machine, and tests with the race detector ran beside the new binary's steps,
+so the times can't be compared.
+
+| command | memory before | memory after | time before | time after |
+|---|---|---|---|---|
+| `audit` | 889 MB | 199 MB | 44 s | 51 s |
+| `bridge import --from-bridge`, in the same deployment | 10,195 MB | 173 MB | 83 s | 123 s |
+| `bridge import --from-network --from-bridge`, into a successor of three replicas | not run | 250 MB | | 525 s |
+
+`--from-file` was not measured at this size. A record whose releases the arbiter has all lost is still read whole by `ReadRecord`,
+which a restore and the end of a repeated import call.
