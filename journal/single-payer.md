@@ -46,6 +46,9 @@ Removed: the command's poll of the bridges, its count of releases, the finalizer
 `first_l2_block`, and the search for a custodian's new relay after a factory migration, with its test. The bridge's `portal` key and
 its question to the replicas stay, for the exception above.
 
+The earlier reproduction of a bridge and a portal that both pay now fails in its set-up, because it runs `l1 deploy` with a custodian.
+`TestCustodianDeploymentThatHasRelayedRootsKeepsItsPortal` replaces it: the portal pays, and the bridge lists no release.
+
 ## What remains the operator's statement
 
 `init` sees the predecessor only through `--chain-config`. `import --none`, `--from-file` and the address in `l1 deploy --portal` are
