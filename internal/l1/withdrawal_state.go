@@ -111,13 +111,8 @@ func (c *Contracts) findFinalizationLog(ctx context.Context, head *types.Header,
 	query := ethereum.FilterQuery{
 		Addresses: []protocol.Address{c.Portal.Address}, Topics: [][]protocol.Hash{{eventID}, {hash}},
 	}
-	// No event follows this one, so it can be searched in any order. The estimates' errors cost only time.
+	// No event follows this one, so it can be searched in any order. The estimate's errors cost only time.
 	likelyBlocks, _ := c.estimatePaymentBlocks(ctx, head, hash)
-	if likelyBlocks.End > 0 {
-		if finalizingBlocks, err := c.bisectFinalization(ctx, head, hash, likelyBlocks.Start); err == nil {
-			likelyBlocks = finalizingBlocks
-		}
-	}
 	if log := findLog(c.Client.searchLogsInRange(ctx, query, likelyBlocks)); log != nil {
 		return log
 	}
@@ -129,28 +124,28 @@ func (c *Contracts) findFinalizationLog(ctx context.Context, head *types.Header,
 	return findLog(c.Client.searchLogs(ctx, query))
 }
 
-// bisectFinalization returns a few blocks after firstBlock, of which one has finalized the withdrawal. It fails unless
-// the node has old state.
+// bisectFinalization returns a block from firstBlock on that shortly precedes the withdrawal's finalization or hold.
+// If the node lacks old state, the result can be as low as firstBlock.
 func (c *Contracts) bisectFinalization(
 	ctx context.Context, head *types.Header, hash protocol.Hash, firstBlock uint64,
-) (indexRange, error) {
-	blocks := indexRange{firstBlock, head.Number.Uint64() + 1}
-	for blocks.End-blocks.Start > blockSearchPrecision {
-		middle := blocks.Start + (blocks.End-blocks.Start)/2
-		switch isFinalized, err := c.AtBlock(new(big.Int).SetUint64(middle-1)).IsFinalized(ctx, hash); {
+) uint64 {
+	low, high := firstBlock, head.Number.Uint64()
+	for high-low > blockSearchPrecision {
+		middle := low + (high-low)/2
+		switch isFinalized, err := c.AtBlock(new(big.Int).SetUint64(middle)).IsFinalized(ctx, hash); {
 		case err != nil:
-			return indexRange{}, err
+			return low
 		case isFinalized:
-			blocks.End = middle
+			high = middle
 		default:
-			blocks.Start = middle
+			low = middle
 		}
 	}
-	return blocks, nil
+	return low
 }
 
-// estimatePaymentBlocks returns the blocks that follow the maturity of the withdrawal's first proof. The range is empty
-// if it would reach head, where the full search begins anyway.
+// estimatePaymentBlocks returns the blocks that follow the withdrawal's finalization, or else the maturity of its first
+// proof. The range is empty if that maturity is recent, because the full search begins at head anyway.
 func (c *Contracts) estimatePaymentBlocks(
 	ctx context.Context, head *types.Header, hash protocol.Hash,
 ) (indexRange, error) {
@@ -169,7 +164,8 @@ func (c *Contracts) estimatePaymentBlocks(
 	if err != nil || start+likelyPaymentBlockCount > head.Number.Uint64() {
 		return indexRange{}, err
 	}
-	return indexRange{start, start + likelyPaymentBlockCount}, nil
+	start = c.bisectFinalization(ctx, head, hash, start)
+	return indexRange{start, min(start+likelyPaymentBlockCount, head.Number.Uint64()+1)}, nil
 }
 
 var heldEventID = bindings.LockboxPortal.GetABI().Events[bindings.ILockboxPortalWithdrawalHeldEventName].ID
