@@ -20,6 +20,9 @@ import (
 	"arbiter/protocol"
 )
 
+// slowAckDuration is the time from which the log has an acknowledgement, to compare with the services' logs.
+const slowAckDuration = 100 * time.Millisecond
+
 // runner holds the state of one run.
 type runner struct {
 	Scenario
@@ -217,8 +220,14 @@ func (r *runner) runRounds(ctx context.Context) error {
 
 // submitHonestly records the time until all submissions are answered, and returns the first failure.
 func (r *runner) submitHonestly(ctx context.Context, sender recordedClient, submissions ...*protocol.Submission) error {
-	defer r.honestAcks.RecordSince(time.Now())
-	return cluster.SubmitAll(ctx, sender, submissions...)
+	start := time.Now()
+	err := cluster.SubmitAll(ctx, sender, submissions...)
+	duration := time.Since(start)
+	r.honestAcks.Record(duration)
+	if duration > slowAckDuration {
+		r.Logger.Info("an acknowledgement was slow", "duration", duration, "error", err)
+	}
+	return err
 }
 
 func (r *runner) fillReport(ctx context.Context) {
