@@ -77,11 +77,11 @@ func getFirstClass(jobs []*Job) []*Job {
 	return getPrefix(jobs, func(j *Job) bool { return j.Rank.Class == jobs[0].Rank.Class })
 }
 
-func getPrefix(jobs []*Job, isIncluded func(*Job) bool) []*Job {
-	if end := slices.IndexFunc(jobs, func(j *Job) bool { return !isIncluded(j) }); end >= 0 {
-		return jobs[:end]
+func getPrefix[T any](items []T, isIncluded func(T) bool) []T {
+	if end := slices.IndexFunc(items, func(item T) bool { return !isIncluded(item) }); end >= 0 {
+		return items[:end]
 	}
-	return jobs
+	return items
 }
 
 // serveGroup starts the tasks that nothing can split first, then the leaves that are as long as the horizon, and then

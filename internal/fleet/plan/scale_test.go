@@ -168,6 +168,19 @@ func TestProofThatLosesItsSlotsCanStillBeSplit(t *testing.T) {
 	}
 }
 
+func TestSlowWorkerDoesNotHoldUpTheOldestEpochOfABacklog(t *testing.T) {
+	t.Parallel()
+	for _, speed := range []float64{0.4, 0.55, 0.7} {
+		s := newFleet(t, 16, 7)
+		jobs := s.submitBacklog(3, 60, fleet.ClassRequired)
+		s.AdvanceTo(s.Now + 600*ms) // The leaves have their sizes.
+		s.listKeylessWorkers()[0].Speed = speed
+		s.requireDelay(13*time.Second, jobs[:60]...) // The work takes 9.3 s.
+		s.Now = time.Second
+		s.requireDelay(31500*ms, jobs...) // The work takes 28 s.
+	}
+}
+
 func TestIdleWorkersFetchTheSegmentsThatLackSlots(t *testing.T) {
 	t.Parallel()
 	s := newFleet(t, 16, 7)

@@ -16,11 +16,11 @@ func (r *round) shortenTail() bool {
 	}
 	reservedCount := r.reservedCount
 	r.reservedCount = r.firstReservedCount
-	if r.splitLongLeaves(getFirstGroup(r.jobs)) {
+	if r.splitLongLeaves(getFirstGroup(r.jobs), true) {
 		return true
 	}
 	r.reservedCount = reservedCount
-	return r.splitLongLeaves(getFirstClass(r.jobs))
+	return r.countFreeSlots() > 0 && r.splitLongLeaves(getFirstClass(r.jobs), false)
 }
 
 // copyLastStragglers queues the blocks of each straggler that would outlast its group even with that further work. In a
@@ -55,11 +55,20 @@ func (r *round) copyLastStragglers(group []*Job) (hasCopied bool) {
 }
 
 // splitLongLeaves gives up the longest leaves of jobs if the idle slots would redo them in much less time than they
-// still need. That happens when jobs are withdrawn, the fleet gains slots, or a worker is slow. It reports whether it
-// did.
-func (r *round) splitLongLeaves(jobs []*Job) bool {
+// still need. That happens when jobs are withdrawn, the fleet gains slots, or a worker is slow. The stragglers of the
+// first group may also take the slots of later groups. It reports whether it did.
+func (r *round) splitLongLeaves(jobs []*Job, isFirstGroup bool) bool {
 	leaves, longest := r.listLongLeaves(jobs)
-	if len(leaves) == 0 || len(leaves) > r.countFreeSlots() {
+	if len(leaves) == 0 {
+		return false
+	}
+	var victims []*run
+	if isFirstGroup && !slices.ContainsFunc(leaves, func(leaf *run) bool { return !r.isStraggler(leaf) }) {
+		victims = r.listVictims(false)
+		victims = getPrefix(victims, func(victim *run) bool { return victim.getRank().CompareGroups(jobs[0].Rank) > 0 })
+	}
+	slotCount := max(0, r.countFreeSlots()) + len(victims)
+	if len(leaves) > slotCount {
 		return false
 	}
 	losses, counts := map[*proof]time.Duration{}, map[*proof]int{}
@@ -69,8 +78,8 @@ func (r *round) splitLongLeaves(jobs []*Job) bool {
 	}
 	for _, leaf := range leaves {
 		cutCount := r.countCuts(r.getBudget(leaf.proof)-losses[leaf.proof]) / counts[leaf.proof]
-		usableCount := r.countUsableSlots(leaf.proof.getLeadingJob())
-		freeCount := min(r.countFreeSlots()/len(leaves), usableCount/counts[leaf.proof])
+		usableCount := r.countUsableSlots(leaf.proof.getLeadingJob(), victims)
+		freeCount := min(slotCount/len(leaves), usableCount/counts[leaf.proof])
 		splitCount := min(1+cutCount, leaf.steps.count(), freeCount+1)
 		if r.isStraggler(leaf) {
 			splitCount = min(splitCount, freeCount) // It keeps its slot.
@@ -96,7 +105,7 @@ func (r *round) splitLongLeaves(jobs []*Job) bool {
 // slots.
 func (r *round) listLongLeaves(jobs []*Job) (leaves []*run, longest time.Duration) {
 	for _, j := range jobs {
-		if r.countFreeSlots() <= 0 || (r.getUnassignedSteps(j) != 0 && !j.IsBeforeSeal) {
+		if r.getUnassignedSteps(j) != 0 && !j.IsBeforeSeal {
 			return nil, 0
 		}
 		for _, running := range j.proof.runs {
@@ -135,12 +144,19 @@ func (r *round) getRedoTime(leaf *run, splitCount int) time.Duration {
 	return scaleDuration(leaf.cost/time.Duration(splitCount)+joinTime, 1/r.typicalSpeed)
 }
 
-// countUsableSlots returns the free slots that a job's leaves could get, up to the number of its steps.
-func (r *round) countUsableSlots(j *Job) (count int) {
+// countUsableSlots returns the free slots and those of victims that a job's leaves could get, up to the number of its
+// steps.
+func (r *round) countUsableSlots(j *Job, victims []*run) (count int) {
 	task := request{job: j, kind: fleet.KindLeaf}
 	for _, w := range r.free {
 		if count < fleet.MaxStepCount && w.countFreeSlots() > 0 && r.canServe(w, task) && r.hasData(w, task) {
 			count += w.countFreeSlots()
+		}
+	}
+	for _, victim := range victims {
+		if count < fleet.MaxStepCount && !victim.isRemoved && r.canServe(victim.worker, task) &&
+			r.hasData(victim.worker, task) {
+			count++
 		}
 	}
 	return count
