@@ -9,6 +9,9 @@ import (
 // messageDelay is roughly what a further task costs apart from its CPU time.
 const messageDelay = 2 * time.Millisecond
 
+// minHalvedJoinCount is the cost, in joins, from which limitLeafSize halves a leaf.
+const minHalvedJoinCount = 70
+
 // startLeaves assigns the blocks of a job that its pass has reached, and starts that pass. It returns the number of
 // further slots that the job will use once the pass has advanced, or once it has its trace.
 func (r *round) startLeaves(j *Job, horizon time.Duration, takesRemainders bool) (waitingCount float64) {
@@ -39,6 +42,7 @@ func (r *round) startLeaves(j *Job, horizon time.Duration, takesRemainders bool)
 				work := scaleDuration(horizon, speed)
 				size = r.selectLeafSize(j, r.countSteps(work), gapEnd-start, unassigned.count(), work)
 			}
+			size = r.limitLeafSize(j, found.worker, size)
 			id := fleet.TaskID{Kind: fleet.KindLeaf, Range: r.getBlocks(start, start+size)}
 			r.occupySlot(found, j, fleet.Task{TaskID: id, Before: j.trace[start]})
 			unassigned &^= makeSteps(start, start+size)
@@ -65,6 +69,15 @@ func (r *round) selectLeafSize(j *Job, fullSize, gapSize, unassignedCount int, h
 	}
 	leafCount := 1 + r.countCuts(r.getBudget(j.proof))
 	return min(gapSize, max(fullSize, (unassignedCount+leafCount-1)/leafCount))
+}
+
+// limitLeafSize halves a long leaf of a keyless worker, if the join is cheap. The first loss of many of them comes
+// without a warning, and takes all their running leaves.
+func (r *round) limitLeafSize(j *Job, w *Worker, size int) int {
+	if w.IsExecutor() || r.getLeafCost(size) < minHalvedJoinCount*r.model.Join() || r.countCuts(r.getBudget(j.proof)) == 0 {
+		return size
+	}
+	return (size + 1) / 2
 }
 
 // isAtHead reports whether step is the first one of an incomplete segment that has no blocks yet.

@@ -118,6 +118,17 @@ func TestChurnShortensTheLeaves(t *testing.T) {
 	}
 }
 
+func TestFirstLossOfManyWorkersTakesAtMostHalfOfEachProof(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 40, 8)
+	jobs := s.submitBacklog(15, 60, fleet.ClassRequired)
+	s.AdvanceTo(s.Now + 19*time.Second)
+	for range 12 {
+		s.KillWorker(3)
+	}
+	s.requireDelay(54*time.Second, jobs...) // The remaining work takes 47.0 s, and whole leaves would lose 7.4 s.
+}
+
 func TestTenthOfTheWorkersLies(t *testing.T) {
 	t.Parallel()
 	s := newFleet(t, 300, 1)
