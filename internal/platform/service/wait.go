@@ -10,6 +10,8 @@ import (
 // permanentError marks an error that another attempt cannot change.
 type permanentError struct{ error }
 
+func (e permanentError) Unwrap() error { return e.error }
+
 // MarkPermanent wraps a non-nil error, so that WaitUntil returns it without another attempt.
 func MarkPermanent(err error) error { return permanentError{err} }
 
