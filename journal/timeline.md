@@ -60,6 +60,9 @@ ignored.
   fault skips them. Their damage has unit tests.
 - On real machines, a frozen executor cost a third of the workers' records for 20 s, because uploads had no acknowledgement. They now have
   one, with a timeout of 2 s. A record can then arrive twice with two clock corrections, so copies are recognized by their durations.
+- With a frozen rollup during a dispute, the first analysis said `slow_data`, because the tasks were running and waiting for their data.
+  That wait now goes to the outage.
+- A devnet's first epoch is about 3 s late by `rollup_outage`, because the replicas start before the rollup. That is true, and stays.
 
 ## Not done
 

@@ -48,7 +48,7 @@ type Config struct {
 	Peers  map[string]string `toml:"peers" comment:"host:port at which this replica dials each other one. An entry overrides the membership's address."`
 
 	Dashboard dashboard.Config `toml:"dashboard"`
-	Timeline  recorder.Config  `toml:"timeline"`
+	Timeline  recorder.Config  `toml:"timeline,omitempty"`
 }
 
 // DefaultConfig returns the values of omitted keys.

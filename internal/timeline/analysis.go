@@ -70,7 +70,8 @@ type causeKey struct {
 // analysis divides the delay of one epoch.
 type analysis struct {
 	Input
-	durationsMs map[causeKey]float64
+	durationsMs   map[causeKey]float64
+	rollupOutages intervalSet
 	// unassigned is the time of the current phase that has no cause yet, of which delayLeftMs is delay.
 	unassigned  intervalSet
 	delayLeftMs int64

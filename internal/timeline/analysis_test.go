@@ -104,6 +104,11 @@ func TestEachDelayHasItsCause(t *testing.T) {
 			i.Outages = []Outage{newOutage(ServiceRollup, "", deadlineMs, delayMs)}
 			i.addTask("w1", tasklog.KindLeaf, 0, -10, -10, 80, 0.9)
 		}, Cause{Kind: CauseComputation, Machine: "w1"}},
+		"data from a frozen rollup": {Resolved, func(i *Input) {
+			i.Outages = []Outage{newOutage(ServiceRollup, "", deadlineMs, delayMs)}
+			task := i.addTask("w1", tasklog.KindLeaf, 0, 0, 30, 80, 0)
+			task.DataAt = task.EndedAt
+		}, Cause{Kind: CauseRollupOutage}},
 		"missing data": {Resolved, func(i *Input) {
 			task := i.addTask("w1", tasklog.KindLeaf, 0, 0, 0, 80, 0)
 			task.DataAt = task.EndedAt

@@ -69,6 +69,10 @@ func (s intervalSet) split(other intervalSet) (inside, outside intervalSet) {
 	return inside, outside
 }
 
+func (s intervalSet) getDuration() time.Duration {
+	return time.Duration(s.getDurationMs()) * time.Millisecond
+}
+
 func (s intervalSet) getDurationMs() (sum int64) {
 	for _, interval := range s {
 		sum += interval.GetDurationMs()

@@ -15,8 +15,8 @@ const MinSpeed = 0.5
 // shares holds the relative weight of each cause.
 type shares map[causeKey]float64
 
-// addTask adds the time for which a task held a slot within the intervals. computing is the cause of its work.
-func (s shares) addTask(task *tasklog.Record, intervals intervalSet, computing causeKey) {
+// addTask adds to s the time for which a task held a slot within the intervals. computing is the cause of its work.
+func (a *analysis) addTask(s shares, task *tasklog.Record, intervals intervalSet, computing causeKey) {
 	first, _ := slices.BinarySearchFunc(intervals, task.StartedAt.UnixMilli(), func(i Interval, startMs int64) int {
 		return cmp.Compare(i.EndUnixMs, startMs)
 	})
@@ -25,7 +25,12 @@ func (s shares) addTask(task *tasklog.Record, intervals intervalSet, computing c
 			break
 		}
 		times := task.DivideTime(interval.getTimes())
-		s.addDuration(causeKey{CauseSlowData, task.Worker}, times.WaitingForData)
+		if times.WaitingForData > 0 { // The data comes from the rollup nodes.
+			wait, _ := intervalSet{interval}.split(intervalSet{NewInterval(task.StartedAt, task.GetDataTime())})
+			inOutage, rest := wait.split(a.rollupOutages)
+			s.addDuration(causeKey{kind: CauseRollupOutage}, inOutage.getDuration())
+			s.addDuration(causeKey{CauseSlowData, task.Worker}, rest.getDuration())
+		}
 		s.addDuration(computing, times.Computing)
 		if task.GetSpeed() < MinSpeed {
 			s.addDuration(causeKey{CauseSlowWorker, task.Worker}, times.WaitingForCore)
@@ -64,14 +69,20 @@ func (a *analysis) divideWaitForProofs() {
 	}
 	a.assignOutages(ServiceExecutors)
 
-	var work, slotWaits, running []Interval
+	var work, slotWaits, running, rollupOutages []Interval
+	for _, outage := range a.Outages {
+		if outage.Service == ServiceRollup {
+			rollupOutages = append(rollupOutages, outage.Interval)
+		}
+	}
+	a.rollupOutages = newIntervalSet(rollupOutages)
 	var pathSpan Interval
 	weights := shares{}
 	start, end := a.phase.getTimes()
 	for _, step := range tasklog.FindCriticalPath(a.Tasks, start, end) {
 		pathSpan = pathSpan.Extend(NewInterval(step.Start, step.End))
 		parts, _ := a.unassigned.split(intervalSet{NewInterval(step.Start, step.End)})
-		weights.addTask(step.Task, parts, causeKey{CauseComputation, step.Task.Worker})
+		a.addTask(weights, step.Task, parts, causeKey{CauseComputation, step.Task.Worker})
 		_, started := parts.split(intervalSet{NewInterval(step.Task.ReadyAt, step.Task.StartedAt)})
 		work = append(work, started...)
 	}
@@ -85,6 +96,10 @@ func (a *analysis) divideWaitForProofs() {
 	busy := newIntervalSet(running)
 	betweenSteps, _ := busy.split(intervalSet{pathSpan})
 	_, a.unassigned = a.unassigned.split(newIntervalSet(work))
+	// Provers and executors both need the rollup nodes before a task can start.
+	_, blocked := a.rollupOutages.split(busy)
+	blocked, a.unassigned = a.unassigned.split(blocked)
+	weights.addDuration(causeKey{kind: CauseRollupOutage}, blocked.getDuration())
 	var queued, others intervalSet
 	queued, a.unassigned = a.unassigned.split(newIntervalSet(append(slotWaits, betweenSteps...)))
 	others, a.unassigned = a.unassigned.split(busy)
@@ -92,13 +107,12 @@ func (a *analysis) divideWaitForProofs() {
 	// While the path waits, whatever kept the slots from finishing their tasks is responsible.
 	weights.addScaled(a.divideSlotTime(queued, CauseTooFewSlots), queued.getDurationMs(), CauseTooFewSlots)
 	weights.addScaled(a.divideSlotTime(others, CauseComputation), others.getDurationMs(), CauseComputation)
-	// No task ran in the remaining time. Provers and executors both need the rollup nodes.
-	a.assignOutages(ServiceRollup)
+	// No task ran in the remaining time.
 	idle := causeKey{kind: CauseProver}
 	if a.phase.IsOpen && a.HasBacklog {
 		idle.kind = CauseComputation
 	}
-	weights.addDuration(idle, time.Duration(a.unassigned.getDurationMs())*time.Millisecond)
+	weights.addDuration(idle, a.unassigned.getDuration())
 	shares(a.durationsMs).addScaled(weights, a.delayLeftMs, CauseProver)
 	a.phase.DelayMs += a.delayLeftMs
 }
@@ -107,7 +121,7 @@ func (a *analysis) divideWaitForProofs() {
 func (a *analysis) divideSlotTime(intervals intervalSet, computing CauseKind) shares {
 	result := shares{}
 	for index := range a.Tasks {
-		result.addTask(&a.Tasks[index], intervals, causeKey{kind: computing})
+		a.addTask(result, &a.Tasks[index], intervals, causeKey{kind: computing})
 	}
 	return result
 }

@@ -68,7 +68,8 @@ func (r *Recorder) updateEntry(entry *epochEntry) {
 	// The delay does not depend on the tasks, so they are read only if the cause can have changed.
 	result := timeline.Analyze(input)
 	if result.Cause.Kind != timeline.CauseNone && input.TaskCount > 0 {
-		if result.DelayMs == copied.Summary.DelayMs && !copied.hasNewTasks && !copied.isChanged {
+		isSame := result.DelayMs == copied.Summary.DelayMs && result.IsComplete == copied.Summary.IsComplete
+		if isSame && !copied.hasNewTasks && !copied.isChanged {
 			result.Summary = copied.Summary
 		} else {
 			input.Tasks, _ = r.store.loadTasks(input.Epoch)
