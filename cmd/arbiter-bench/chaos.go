@@ -45,6 +45,9 @@ func newChaosCommand() *cli.Command {
 				Usage:       "inject only these `KINDS`",
 				DefaultText: "all but those of --slow-members",
 			},
+			&cli.StringSliceFlag{
+				Name: "skip-faults", Destination: &options.SkippedFaultKinds, Usage: "inject none of these `KINDS`",
+			},
 			cliutil.NewTextFlag("vanguards",
 				"`ADDRESSES` whose backing endorses a claim, or none (default: the agents)", &options.Vanguards),
 			cliutil.NewTextFlag("fallback-window",

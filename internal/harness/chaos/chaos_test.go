@@ -52,6 +52,14 @@ func TestSlowMemberFaultsRunOnlyOnRequest(t *testing.T) {
 	require.Equal(t, []string{"high_latency"}, listSelectedKinds(t, Options{FaultKinds: []string{"high_latency"}}))
 }
 
+func TestSkippedFaultsDoNotRun(t *testing.T) {
+	options := Options{HasSlowMembers: true, SkippedFaultKinds: []string{"cpu_starvation"}}
+	require.NotContains(t, listSelectedKinds(t, options), "cpu_starvation")
+	require.Contains(t, listSelectedKinds(t, options), "high_latency")
+	_, err := selectSchedules(&Options{SkippedFaultKinds: []string{"starvation"}})
+	require.ErrorContains(t, err, `"starvation" is unknown`)
+}
+
 func TestArchiveFaultsRunOnlyOnRequest(t *testing.T) {
 	require.NotContains(t, listSelectedKinds(t, Options{HasSlowMembers: true}), restoreKind)
 	require.Subset(t, listSelectedKinds(t, Options{HasRestores: true}),

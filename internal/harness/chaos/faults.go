@@ -138,7 +138,8 @@ func listKinds(faults []fault) (kinds []string) {
 // selectFaults keeps the faults that apply to options and have one of the kinds. No kinds stands for the default.
 func selectFaults(faults []fault, options *Options, kinds ...string) []fault {
 	return slices.DeleteFunc(slices.Clone(faults), func(candidate fault) bool {
-		if candidate.appliesTo != nil && !candidate.appliesTo(options) {
+		if candidate.appliesTo != nil && !candidate.appliesTo(options) ||
+			slices.Contains(options.SkippedFaultKinds, candidate.kind) {
 			return true
 		}
 		if len(kinds) == 0 {
@@ -155,6 +156,11 @@ func selectSchedules(options *Options) ([][]fault, error) {
 		if !slices.Contains(available, kind) {
 			return nil, fmt.Errorf("fault kind %q is unknown or does not apply to this run, expected one of %v",
 				kind, available)
+		}
+	}
+	for _, kind := range options.SkippedFaultKinds {
+		if !slices.Contains(ListFaultKinds(), kind) {
+			return nil, fmt.Errorf("skipped fault kind %q is unknown, expected one of %v", kind, ListFaultKinds())
 		}
 	}
 	schedules := slices.Clone(allSchedules)

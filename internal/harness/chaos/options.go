@@ -38,6 +38,8 @@ type Options struct {
 	FallbackWindow config.Duration
 	// HasCombinedAttack keeps 200 epochs pending, and adds junk and floods of wrong roots.
 	HasCombinedAttack bool
+	// SkippedFaultKinds are never injected.
+	SkippedFaultKinds []string
 	// HasSlowMembers adds the optional faults if FaultKinds is empty.
 	HasSlowMembers bool
 	// WorkerCount is the number of honest workers. Without any, the run has no fault of a worker.
