@@ -341,7 +341,7 @@ as rule version 5 says.
 - **Time credit.** Arbiter time still may not outrun real time, or gain over 1 s in an outage. The sum of the elections' credits is not in
   the history, so only unit tests check its limit of 1 s. The manual now says so.
 - **Slow members** record no degraded period, so `resumption` applies in full. The time until a healthy member leads is only logged. CI's
-  seed does not draw these faults.
+  seed [draws seven of these nine faults](slow-leader.md#slow-members-in-ci).
 - **Automatic payment.** Each withdrawal's final balance is still checked on each bridge, but only half are claimed, and a claim can lose
   the race. The new promise `hold` had no planted defect, and now has `automatic-payment-skips-hold`. Seed 1 catches it, and still
   catches `bridge-pays-twice`.

@@ -50,3 +50,7 @@ Reading found a timer that fits the latter and seed 100007. While the rollup nod
 there when the first seal arrived. One more error after the restart, such as that of a node which is still behind, made it 200 ms. A seal now ends
 that delay and resets it, if most nodes were failing (`TestFailuresBeforeASealDoNotDelayItsEpoch`). No run reproduced a miss, so this is an
 inference, and the known violation stays listed.
+
+A second reading found no further timer of about 250 ms on the path from a seal to its proposal without a fault. Thirteen more runs on four
+cores of an overloaded machine had no miss, and their slowest such proposal took 180 ms. At the earlier rate of one seed in 15, that proves little.
+A violation now gives the times at which the seal and the proposal were each sent and committed, so the next miss names its step without a history.

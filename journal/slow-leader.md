@@ -201,6 +201,17 @@ The target of 250 ms needs both timers below about 200 ms. The probes could repl
 every pause of that length would then cost an election and part of the [time credit](bug-KD40.md), and `election_timeout` would no longer
 mean what its operator has set. [Both timers now adapt](failover.md#a-timeout-that-follows-the-measured-delays).
 
+## Slow members in CI
+
+Seed 1 with `--slow-members` ran seven times on four cores of a machine with a load average of 50 to 100, and passed six times. A healthy
+member led within 4 s, except after a starved sequencer: that took up to 11.5 s, and the run aborts at 20 s. Its stalls of 190 ms
+are barely over the tolerance on a busy machine, so that limit would be flaky. CI therefore skips the two CPU faults, whose unit tests run on
+simulated time. With the other seven, five of five runs passed, in about 100 s each. No limit changed.
+
+The failed run shared its four cores with two more fault runs, and was starved for 29.6 s. It broke `resumption`, `delay_bound` and
+`recovery`. The last is worth a look: a wiped voter needed 18 s to download a state of under 24 MB. The guess is that the transfer's window
+takes the delays of scheduling for a queue, and stays near its 32 KB. That is neither confirmed nor changed.
+
 ## Limits
 
 - A delay of under 100 ms is tolerated, since the promises call a round trip of 80 ms healthy. A probe measures queues and not the
