@@ -37,5 +37,5 @@ func (p *Planner) isForeign(r *run) bool {
 
 // reclaimsSlots reports whether a job takes local slots from other planners, and keeps them.
 func (p *Planner) reclaimsSlots(j *Job) bool {
-	return j.Rank.Class != fleet.ClassGuest && p.contention.duration >= p.getMaxWaitTime()
+	return j.Rank.Class == fleet.ClassOptional && p.contention.duration >= p.getMaxWaitTime()
 }

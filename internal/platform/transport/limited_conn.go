@@ -1,9 +1,9 @@
 package transport
 
 import (
+	"context"
 	"crypto/x509"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -28,8 +28,8 @@ type limitedConn struct {
 	endpoints   string
 	caller      *x509.Certificate
 	backlogSize int64
-	closed      chan struct{}
-	closeOnce   sync.Once
+	ctx         context.Context //nolint:containedctx // It ends with Close, because Read has no context.
+	cancel      context.CancelFunc
 
 	// The reading goroutine owns these. refusedWeight is that of the frames since the certificate was first refused.
 	scanner       frameScanner
@@ -42,31 +42,42 @@ func (c *limitedConn) Read(buffer []byte) (int, error) {
 	if dataSize > 0 {
 		c.limiter.changeBacklog(c, int64(dataSize))
 	}
-	// A revoked certificate takes nothing from the rate and the connections that the other callers share.
-	if refusal := c.limiter.server.checkCertificate(c.caller); refusal != nil {
-		if c.refusedWeight == 0 {
-			time.AfterFunc(refusalTimeout, func() { _ = c.Close() })
-		}
-		if c.refusedWeight += max(1, weight); c.refusedWeight > refusalWeight {
-			return 0, refusal
-		}
-		return size, err
-	}
 	// A read without a frame header costs a system call too.
-	frames := c.limiter.frames
-	if delay := frames.ReserveN(time.Now(), min(max(1, weight), frames.Burst())).Delay(); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-c.closed:
-			return 0, net.ErrClosed
-		}
+	if refusal := c.chargeRead(min(max(1, weight), c.limiter.frames.Burst())); refusal != nil {
+		return 0, refusal
 	}
 	return size, err
 }
 
+// chargeRead waits until the rate permits a read. Only one connection at a time reserves a future part of that rate, so
+// those of a certificate leave no debt after its revocation. They then take nothing from it, and are closed.
+func (c *limitedConn) chargeRead(weight int) error {
+	l := c.limiter
+	refusal := l.server.checkCertificate(c.caller)
+	if refusal == nil && l.frames.AllowN(time.Now(), weight) {
+		return nil
+	}
+	if refusal == nil {
+		if err := l.turn.Acquire(c.ctx, 1); err != nil {
+			return err
+		}
+		defer l.turn.Release(1)
+		if refusal = l.server.checkCertificate(c.caller); refusal == nil {
+			return l.frames.WaitN(c.ctx, weight)
+		}
+	}
+	if c.refusedWeight == 0 {
+		time.AfterFunc(refusalTimeout, func() { _ = c.Close() })
+	}
+	if c.refusedWeight += weight; c.refusedWeight > refusalWeight {
+		return refusal
+	}
+	return nil
+}
+
 // Close sends no TLS alert, which would wait for a caller that does not read.
 func (c *limitedConn) Close() error {
-	c.closeOnce.Do(func() { close(c.closed) })
+	c.cancel()
 	c.limiter.mutex.Lock()
 	c.limiter.removeConnection(c)
 	c.limiter.mutex.Unlock()

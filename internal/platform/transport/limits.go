@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -40,7 +41,7 @@ type Limits struct {
 func (s *Server) LimitCallers(limits Limits) {
 	s.limiter = &callerLimiter{
 		Limits: limits, server: s, frames: rate.NewLimiter(rate.Limit(limits.FrameRate), limits.FrameRate),
-		decoder: semaphore.NewWeighted(1), connections: map[string]*limitedConn{},
+		turn: semaphore.NewWeighted(1), decoder: semaphore.NewWeighted(1), connections: map[string]*limitedConn{},
 	}
 }
 
@@ -50,6 +51,8 @@ type callerLimiter struct {
 	Limits
 	server *Server
 	frames *rate.Limiter
+	// turn is held while a connection waits for frames.
+	turn *semaphore.Weighted
 	// decoder is held while a message of over maxSmallMessageSize bytes is decoded.
 	decoder *semaphore.Weighted
 
@@ -171,10 +174,11 @@ func (c limitingCredentials) ServerHandshake(plain net.Conn) (net.Conn, credenti
 	}
 	l := c.limiter
 	limited := &limitedConn{
-		Conn: secure, plain: plain, limiter: l, closed: make(chan struct{}), scanner: newFrameScanner(),
+		Conn: secure, plain: plain, limiter: l, scanner: newFrameScanner(),
 		endpoints: describeEndpoints(plain.LocalAddr(), plain.RemoteAddr()),
 		caller:    info.(credentials.TLSInfo).State.PeerCertificates[0],
 	}
+	limited.ctx, limited.cancel = context.WithCancel(context.Background())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if previous := l.connections[limited.endpoints]; previous != nil {

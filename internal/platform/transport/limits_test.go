@@ -11,6 +11,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -189,4 +190,31 @@ func TestScannerDoesNotDependOnTheSizesOfReads(t *testing.T) {
 		}
 		require.Equal(t, []int{5 + streamWeight + 2, 2 * frameUnitSize}, []int{totalWeight, totalSize})
 	}
+}
+
+func TestWaitingConnectionsLeaveNoDebtAfterTheirRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameRate = 1000
+		var isRevoked atomic.Bool
+		server := NewServer()
+		server.LimitCallers(Limits{FrameRate: frameRate})
+		server.SetCertificateCheck(func(caller *x509.Certificate) error {
+			if caller != nil && isRevoked.Load() {
+				return assert.AnError
+			}
+			return nil
+		})
+		chargeRead := func(caller *x509.Certificate, weight int) error {
+			c := &limitedConn{limiter: server.limiter, ctx: t.Context(), caller: caller, refusedWeight: 1}
+			return c.chargeRead(weight)
+		}
+		for range 100 {
+			go func() { _ = chargeRead(new(x509.Certificate), frameRate) }()
+		}
+		synctest.Wait()
+		isRevoked.Store(true)
+		startTime := time.Now()
+		require.NoError(t, chargeRead(nil, 1))
+		require.Less(t, time.Since(startTime), 2*time.Second)
+	})
 }
