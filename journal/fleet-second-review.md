@@ -101,7 +101,7 @@ The stolen executor still keeps the other machines' slots, which can't tell it f
 
 The restart was not the cause. That run's time table shows one leaf of 16.7 s that waited 3.9 s for a core, on a VM with 7.7 cores withheld. A leaf
 was a straggler only below 75% of the fleet's speed, and speeds from 85% were rounded to 100%. Four kills at 15-18.5 s, and two more with the planner
-paused during the restart, added at most 0.8 s. Two workers at 81% reproduced it: 22.0 s against 19.2 s.
+paused during the restart, took 19.1-20.0 s. Two workers at 81% reproduced it: 22.0 s against 19.2 s.
 
 | Simulated: 60 jobs on 67 slots, and the delay that one slow slot adds | 76% | 81% | 86% | 89% |
 |---|---|---|---|---|
@@ -123,7 +123,24 @@ Reading, decoding and waking took 3.6 s of the planner's 5.0 s in a profile with
 - A planner that stands by gets a report every 2 s instead of 400 ms. Once it has a job it asks for the current state, with the order that also recalls results.
 - Reports leave at multiples of 50 ms on the wall clock. One instant for all would put 1 MB at once into a link that Raft uses.
 
-SCHEDULER_TABLE
+| `validity-backlog` with sleeping workers, on four shared cores | Before | After |
+|---|---|---|
+| 125 workers, two runs: the planner's cores | 0.29; 0.28 | 0.22; 0.21 |
+| a standby's CPU time in a profile of 30 s, beside its tasks | 2.3-2.7 s | 1.4-2.0 s |
+| the last root | 36.1; 35.7 s | 35.0; 35.4 s |
+| 250 workers, three alternating runs at a load of 280: the planner's cores | 0.26; 0.23; 0.24 | 0.22; 0.20; 0.23 |
+| a standby's CPU time | 2.7-3.8 s | 1.7-3.1 s |
+| the last root | 41.7; 47.9; 44.7 s | 39.8; 42.3; 41.8 s |
+
+"Before" is 5f16b6e, and "after" also has the executors' part of the timelines. Starved workers send fewer reports anyway, which may be why the second gain is
+smaller. I did not measure the four changes separately, nor 8,000 slots. The planner's peak memory rose by 11-18 MB at both sizes, for a reason that I did not look for.
+What remains on a standby is mostly the placer's heartbeat to each worker, and the workers' records, both once a second.
+
+## CI
+
+`.ci/check-worker-faults` is a fault run of its own, so the first one draws the same faults as before. It passed four of four runs with its kinds (seeds 1, 2, 5 and 1) in
+60-70 s on four cores of the loaded machine. The smallest margins were 245 ms for `delay_bound` and 158 ms for `honest_proposal`. Its proofs take 20 ms, so it shows
+false receipts and stalls, but not the delays of the first table. The simulations guard those.
 
 ## Code that stays
 
