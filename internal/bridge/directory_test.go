@@ -115,7 +115,7 @@ func TestVersion1RecordIsKeptWholeAndPaysNothingUntilTheListIsOpen(t *testing.T)
 	})
 }
 
-func TestEarlierReleasesRefuseAMigratedDirectory(t *testing.T) {
+func TestEarlierVersionsRefuseAMigratedDirectory(t *testing.T) {
 	dataDir := t.TempDir()
 	lock, err := datadir.Open(dataDir, version1Pin)
 	require.NoError(t, err)

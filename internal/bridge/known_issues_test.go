@@ -88,7 +88,7 @@ func TestForgedPayoutWithinTheDepositsIsNotCredited(t *testing.T) {
 }
 
 // Known issue KJ27.
-func TestImportRefusesARolledBackRecordOfTheFirstRelease(t *testing.T) {
+func TestImportRefusesARolledBackRecordOfArbiter1(t *testing.T) {
 	paid := []Release{{Number: 1}, {Number: 2}}
 	rolledBack := header{Totals: Totals{ReleaseCount: 1}}
 	err := checkRecordIsComplete(rolledBack, paid[:1], newTestDomain(), newTestDomain())
@@ -179,7 +179,7 @@ func TestPeerClearsADeniedRootThatResolvesAgainAfterTheRestoresPause(t *testing.
 }
 
 // Known issue successors-1.
-func TestTwoCopiesOfARecordOfAnEarlierReleaseCountOnce(t *testing.T) {
+func TestTwoCopiesOfARecordOfAnEarlierVersionCountOnce(t *testing.T) {
 	dataDir, copyDirectory := createStoppedRecord(t, protocol.Address{}, 0, 1), t.TempDir()
 	require.NoError(t, copyDataDirectory(dataDir, copyDirectory))
 	var bridgeCount int

@@ -37,7 +37,7 @@ func TestRelayAcceptsTheRootsOfOnlyOneFork(t *testing.T) {
 	requireOneFork(chain, chain.Deploy(unused), 1, unused.Domain.GenesisRoot)
 }
 
-func TestReplacementOfTheRelayOfRelease2KeepsItsProofsAndItsVault(t *testing.T) {
+func TestReplacementOfTheRelayOfArbiter2KeepsItsProofsAndItsVault(t *testing.T) {
 	chain := l1test.StartChain(t)
 	d := deployRelease2(t, chain)
 	old := d.Contracts

@@ -62,12 +62,12 @@ func TestVaultIsNotBoundToARelayThatTheFactoryOwnerHasRegistered(t *testing.T) {
 }
 
 // The genesis of a deployment fixes the vault's address, and so its code.
-func TestVaultHasTheCodeOfRelease2(t *testing.T) {
+func TestVaultHasTheCodeOfArbiter2(t *testing.T) {
 	hash := sha256.Sum256([]byte(l1.VaultArtifact.Bytecode))
 	require.Equal(t, "0xe88a11a30795d6401fed9ca68e2ee436ec4b23b4497d2f429524c4d41415e252", hexutil.Encode(hash[:]))
 }
 
-func TestContractsOfRelease2CrossTheAmsterdamFork(t *testing.T) {
+func TestContractsOfArbiter2CrossTheAmsterdamFork(t *testing.T) {
 	forkTime := uint64(time.Now().Add(24 * time.Hour).Unix())
 	chain := l1test.StartChainWith(t, geth.Node{AmsterdamTime: forkTime}, l1test.QuickBlocks)
 	d := deployRelease2(t, chain)

@@ -158,7 +158,7 @@ func TestWatcherFollowsAShorterWithdrawalDelay(t *testing.T) {
 	require.Contains(t, problem, "cannot be verified")
 }
 
-func TestRecordOfRelease4DecidesAGameAndShrinks(t *testing.T) {
+func TestRecordOfArbiter4DecidesAGameAndShrinks(t *testing.T) {
 	f := startGames(t)
 	f.relayRoots(1, 1, 0)
 	f.finalizeAllBlocks()

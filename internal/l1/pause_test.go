@@ -132,7 +132,7 @@ func TestStoredPauseCallIsDetectedAndRepaired(t *testing.T) {
 	}
 }
 
-func TestGuardianOfTheFourthReleaseIsRepairedOnceThePauseHasIdentifiers(t *testing.T) {
+func TestGuardianOfArbiter4IsRepairedOnceThePauseHasIdentifiers(t *testing.T) {
 	f := startStackFixture(t)
 	guardian := f.stack.CreateDouble("869c424/PortalGuardian",
 		f.chain.Owner.Address(), f.stack.SuperchainConfig, bindings.Superchain.PackPause("arbiter"))

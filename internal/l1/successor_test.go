@@ -150,12 +150,12 @@ func TestSuccessorCannotBeCreatedBeforeAMigration(t *testing.T) {
 }
 
 // A client computes the address of each successor from this code.
-func TestSuccessorHasTheCodeOfRelease5(t *testing.T) {
+func TestSuccessorHasTheCodeOfArbiter5(t *testing.T) {
 	hash := sha256.Sum256([]byte(bindings.SuccessorRelayMetaData.Bin))
 	require.Equal(t, "0x00824f1ac73754d6b0a55eb53255ff470fa0642478ca69535a11a8d968831f7d", hexutil.Encode(hash[:]))
 }
 
-func TestRelayOfRelease2FollowsAMigration(t *testing.T) {
+func TestRelayOfArbiter2FollowsAMigration(t *testing.T) {
 	for name, isReplacedFirst := range map[string]bool{"replaced": true, "not replaced": false} {
 		t.Run(name, func(t *testing.T) {
 			chain := l1test.StartChain(t)

@@ -33,7 +33,7 @@ func readPath(t *testing.T, node *rolluptest.Node, path string) []byte {
 	return body
 }
 
-func TestExecutorsOfEarlierReleasesCanPrefetch(t *testing.T) {
+func TestExecutorsOfEarlierVersionsCanPrefetch(t *testing.T) {
 	node := startLargeNode(t)
 	seal, roots := node.GetEpoch(t, 2)
 	witness, err := chain.DecodeWitness(

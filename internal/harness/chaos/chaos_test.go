@@ -20,7 +20,7 @@ func listDependencies(t *testing.T, importPath string) []string {
 	return dependencies
 }
 
-func TestReleaseBinaryHasNoFaultInjection(t *testing.T) {
+func TestProductionBinaryHasNoFaultInjection(t *testing.T) {
 	dependencies := listDependencies(t, "arbiter/cmd/arbiter")
 	for _, name := range []string{"chaos", "faultfs", "tcpproxy"} {
 		require.NotContains(t, dependencies, "arbiter/internal/harness/"+name)

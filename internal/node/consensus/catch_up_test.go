@@ -113,7 +113,7 @@ func TestVoterReceivesOnlyWhatItLacksAcrossInterruptions(t *testing.T) {
 	}
 }
 
-func TestVoterCatchesUpFromAReleaseWithoutPatches(t *testing.T) {
+func TestVoterCatchesUpFromAVersionWithoutPatches(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster, receivedSize := prepareLaggingVoter(t, math.MaxInt)
 		for _, n := range cluster.nodes[:2] {

@@ -388,7 +388,7 @@ func TestLeaderStaysDuringAPauseWithinTheElectionTimeout(t *testing.T) {
 	})
 }
 
-func TestLeaderOfAnEarlierReleaseIsNotJudgedByProbes(t *testing.T) {
+func TestLeaderOfAnEarlierVersionIsNotJudgedByProbes(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := startLinkedCluster(t, 3)
 		leader, others := cluster.findLeader()
@@ -399,7 +399,7 @@ func TestLeaderOfAnEarlierReleaseIsNotJudgedByProbes(t *testing.T) {
 }
 
 // The blocked link keeps the followers from a common complaint, as one of an earlier version does.
-func TestStalledLeaderHandsOverBesideAnEarlierRelease(t *testing.T) {
+func TestStalledLeaderHandsOverBesideAnEarlierVersion(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		cluster := startLinkedCluster(t, 3)
 		leader, others := cluster.findLeader()

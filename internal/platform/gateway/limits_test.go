@@ -83,7 +83,7 @@ func TestEvictedRequestsCountUntilTheirHandlersReturn(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
-func TestSlotThatIsAcquiredAgainBelongsToTheLaneOfItsCall(t *testing.T) {
+func TestSlotThatIsAcquiredAgainBelongsToThePoolOfItsCall(t *testing.T) {
 	f := startServer(t, Options{PriorityToken: "secret", Slots: 1})
 	call := formatCall("resume", "")
 	f.sendWithoutReading(t, call)

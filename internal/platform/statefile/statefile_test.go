@@ -48,7 +48,7 @@ func TestEveryKindOfValueLoadsWithAndWithoutAChecksum(t *testing.T) {
 }
 
 // A devnet and a restore of arbiter 4 wrote these files.
-func TestFilesOfTheFourthReleaseKeepTheirValues(t *testing.T) {
+func TestFilesOfArbiter4KeepTheirValues(t *testing.T) {
 	paths, err := filepath.Glob("testdata/release4/*")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)

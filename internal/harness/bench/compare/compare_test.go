@@ -102,7 +102,7 @@ func TestArbiterKeepsWritesBesideASlowLeader(t *testing.T) {
 	require.NoError(t, verifyWrites(t.Context(), running))
 }
 
-func TestReleaseBinaryDoesNotLinkTheEtcdClient(t *testing.T) {
+func TestProductionBinaryDoesNotLinkTheEtcdClient(t *testing.T) {
 	dependencies, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "arbiter/cmd/arbiter").Output()
 	require.NoError(t, err)
 	require.NotContains(t, string(dependencies), "go.etcd.io/etcd/")
