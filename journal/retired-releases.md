@@ -64,6 +64,11 @@ those cores with five reproductions, and reported 48 s of starvation. A bridge m
 621 of 622 releases, and four epochs missed the delay bound. We kept no logs of its processes, so starvation is a guess. The second run,
 on later code and with 0.2 s of starvation, had none.
 
+With the race detector, both rolling upgrades **exceeded 200 s when they ran at once on the same four cores**: one waited for the last
+host's readiness, and the other for a root. Alone on those cores they took 75 s and 56 s, and together without the detector 33 s and 46 s.
+The old binary has no detector, so it accepts more load than the upgraded replicas can apply. We did not confirm that as the cause.
+`scripts/test` gives each of them eight cores.
+
 ## The count of lines
 
 The goal was 3,000 more lines removed than added. **It is missed: the restructuring added about 2,200 lines.** Each row is
