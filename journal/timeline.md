@@ -52,6 +52,19 @@ occupied the slots meanwhile.
 The first output also listed `lost_majority 0.1 s` in healthy epochs, which was the error of polling. Less than 1 s in a phase is now
 ignored.
 
+## Margins
+
+The end-to-end scenarios, with the race detector and the page's check, on three cores of a shared machine. The first two ran alone, and
+the other three together. No run failed.
+
+| Scenario | Runs | The named cause, of the whole delay |
+|---|---|---|
+| A worker with 12 slots that runs 5% of the time | 4 | 8.5-8.9 s of 10.7-11.1 s |
+| One slot for 12 proofs | 4 | 9.0 s of 10.1 s |
+| The rollup is killed | 3 | all of 8.5-9.1 s |
+| Two of three replicas are killed | 3 | all of 8.0-9.7 s |
+| The relayers are frozen | 3 | all of 11.0-12.0 s |
+
 ## Other findings
 
 - The first configuration gave each voter all op-nodes. A test of `init` refused that, rightly: a replica's file must not hold another
