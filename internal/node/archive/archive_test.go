@@ -341,6 +341,21 @@ func TestRolledBackClusterExtendsNoOtherHistory(t *testing.T) {
 	})
 }
 
+func TestFollowerDoesNotTrustAHeadBeyondItsState(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		lost := newTestCluster(t, t.TempDir(), 1)
+		lost.writeArchive(10*time.Second, "lost")
+		c := newTestCluster(t, lost.directory, 1)
+		c.startVoter(1, 0)
+		c.appendFor(time.Second, "")
+		time.Sleep(time.Millisecond)
+		require.NoError(t, os.RemoveAll(c.getPath("")))
+		c.appendFor(minRankDelay+2*time.Second, "")
+		time.Sleep(time.Second)
+		c.requireComplete()
+	})
+}
+
 func TestReadSelectsTheClusterThatNoOtherHasReplaced(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		first := newTestCluster(t, t.TempDir(), 1)
@@ -351,6 +366,10 @@ func TestReadSelectsTheClusterThatNoOtherHasReplaced(t *testing.T) {
 		second.replacedIDs = []protocol.Hash{first.machine.clusterID}
 		second.writeArchive(time.Second, "")
 		second.requireComplete()
+
+		first.writeArchive(time.Second, "")
+		_, err = first.readArchive(ReadOptions{})
+		require.ErrorContains(t, err, "several clusters", "the restore was abandoned")
 
 		third.replacedIDs = second.replacedIDs
 		third.writeArchive(time.Second, "")

@@ -75,28 +75,29 @@ func (w *logWriter) extendArchive(ctx context.Context, view View, delay time.Dur
 		if current, err = w.findHead(ctx, cluster, view); err != nil || w.isSnapshotNeeded.Load() {
 			return err
 		}
-		w.recordHead(current)
+		w.recordHead(current, view)
 		if w.lag.getAge() < delay {
 			return nil
 		}
 	}
 	if current.Last.Index >= view.Position.Index {
-		w.recordHead(current)
+		w.recordHead(current, view)
 		return nil
 	}
 	next, err := writeSegment(ctx, cluster, view, current)
 	if err != nil {
 		return err
 	}
-	w.recordHead(next)
+	w.recordHead(next, view)
 	if view.Rank == 0 {
 		w.written, w.writtenClusterID = next, view.ClusterID
 	}
 	return nil
 }
 
-func (w *logWriter) recordHead(current head) {
-	w.lag.recordArchived(current.Last.Index)
+// recordHead confirms no entry that the voter has yet to apply, because it has not compared that one.
+func (w *logWriter) recordHead(current head, view View) {
+	w.lag.recordArchived(min(current.Last.Index, view.Position.Index))
 	w.logSize.Store(current.LogSize)
 }
 

@@ -121,7 +121,8 @@ func (r *logReader) readSnapshot(ctx context.Context, snapshot object, load Load
 	return nil
 }
 
-// selectClusterID returns the only cluster that no other has replaced.
+// selectClusterID returns the only cluster that no other has replaced. It must also have written last, because a
+// replaced cluster can continue after an abandoned restore.
 func selectClusterID(ctx context.Context, root store, genesisHash protocol.Hash) (protocol.Hash, error) {
 	clusterIDs, err := listHashes(ctx, root.selectDirectory(genesisHash.Hex()))
 	if err != nil {
@@ -138,14 +139,18 @@ func selectClusterID(ctx context.Context, root store, genesisHash protocol.Hash)
 		}
 		current = slices.DeleteFunc(current, func(id protocol.Hash) bool { return slices.Contains(replacedIDs, id) })
 	}
-	if len(current) == 1 {
-		return current[0], nil
-	}
 	var descriptions strings.Builder
+	var latest head
 	for _, id := range clusterIDs {
 		last, _ := root.selectCluster(genesisHash, id).readHead(ctx) // A cluster without a head shows entry 0.
+		if last.WrittenAt.After(latest.WrittenAt) {
+			latest = last
+		}
 		fmt.Fprintf(&descriptions, "\n  %s ends at entry %d, written at %s",
 			id, last.Last.Index, last.WrittenAt.Format(time.RFC3339))
+	}
+	if len(current) == 1 && (len(clusterIDs) == 1 || current[0] == latest.ClusterID) {
+		return current[0], nil
 	}
 	return protocol.Hash{}, fmt.Errorf("the archive has several clusters: pass one as --cluster-id:%s", &descriptions)
 }

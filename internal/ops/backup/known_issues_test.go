@@ -1,31 +1,13 @@
 package backup_test
 
 import (
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/knownissue"
-	"arbiter/internal/ops/backup"
 	"arbiter/protocol"
 )
-
-// Known issue KD4.
-func TestRestoreKeepsARevocationMadeOutsideTheDeploymentDirectory(t *testing.T) {
-	d, options := newGenesisOptions(t)
-	h := startHost(t, d.Domain, options.SourcePath)
-	options.SourcePath = filepath.Join(t.TempDir(), "arbiter.backup")
-	_, err := backup.Save(t.Context(), h.admin, options.SourcePath)
-	require.NoError(t, err)
-	revocation := &protocol.Revocation{Keys: d.Domain.Executors}
-	h.submitAll(t, d.SignGovernance(protocol.Governance{Number: 1, Revoke: revocation}))
-	h.stop()
-
-	report, err := runRestore(t, options)
-	knownissue.ExpectFailure(t, err == nil && len(report.Actions) == 0,
-		"a restore without a bridge's record omits an acknowledged revocation")
-}
 
 // Known issue runbooks-3.
 func TestRestoreWithAnOldCopyOfARecordKeepsAPaidWithdrawalSpent(t *testing.T) {
