@@ -106,7 +106,7 @@ end_run() {
 start_voter() {
 	wait_until call_coordinator "$1" -o "$RUN_DIRECTORY/download.tar"
 	mkdir -p "$2"
-	tar -xf "$RUN_DIRECTORY/download.tar" -C "$2"
+	tar -xmf "$RUN_DIRECTORY/download.tar" -C "$2"
 	start_process voter arbiter node --config "$voter_directory/config.toml"
 }
 

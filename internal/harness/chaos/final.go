@@ -22,6 +22,8 @@ const (
 	// finalEventCount is less than the number of events that a replica retains. The streams have delivered older ones.
 	finalEventCount  = 90_000
 	finalReadTimeout = time.Minute
+	// finalReadRoundTrips covers the pages of a long run, which are read one after another.
+	finalReadRoundTrips = 3000
 )
 
 var errWithdrawalInFlight = errors.New("no rollup node acknowledges the last withdrawal")
@@ -162,7 +164,7 @@ func (c *cluster) readFinalStates(ctx context.Context) (err error) {
 	var readers errgroup.Group
 	for _, h := range c.hosts {
 		readers.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, finalReadTimeout)
+			ctx, cancel := context.WithTimeout(ctx, finalReadTimeout+finalReadRoundTrips*c.options.Remote.RoundTrip)
 			defer cancel()
 			return service.WaitUntil(ctx, retryInterval, func() error {
 				return h.readFinalState(ctx, protocol.Uint64(c.firstEventNumber.Load()))

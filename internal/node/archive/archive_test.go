@@ -231,6 +231,27 @@ func TestFollowerWritesTheFirstSnapshotIfTheLeaderDoesNot(t *testing.T) {
 	})
 }
 
+func TestFollowerLeavesABacklogToItsWriterUnlessThatStops(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		c := newTestCluster(t, t.TempDir(), 1)
+		c.writeArchive(time.Second, "")
+		root, err := openStore(t.Context(), "file://"+c.directory, false)
+		require.NoError(t, err)
+		defer root.bucket.Close()
+		cluster := root.selectCluster(testGenesisHash, c.machine.clusterID)
+		current, err := cluster.readHead(t.Context())
+		require.NoError(t, err)
+		current.HasBacklog = true
+		require.NoError(t, cluster.putSegment(t.Context(), headKey, current, nil))
+
+		follower, _ := c.startVoter(1, 0)
+		c.appendFor(backlogDelay, "")
+		require.Equal(t, current.Last.Index, follower.GetArchivedIndex())
+		time.Sleep(2 * time.Second)
+		c.requireComplete()
+	})
+}
+
 func TestDeletedArchiveIsWrittenAgain(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
 		c := newTestCluster(t, t.TempDir(), 1)

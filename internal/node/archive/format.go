@@ -56,6 +56,8 @@ type head struct {
 	WrittenAt time.Time `json:"writtenAt"`
 	// LogSize is the total size of all segments so far, including pruned ones.
 	LogSize int64 `json:"logSize"`
+	// HasBacklog means that the writer had more entries than fit into a segment, and goes on at once.
+	HasBacklog bool `json:"hasBacklog,omitzero"`
 
 	// Only a segment has the other fields. Previous precedes its first entry. StateHash is that after Last, or zero if
 	// the writer's state was further ahead, in which case Certificate is zero too.

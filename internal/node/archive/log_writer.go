@@ -17,6 +17,9 @@ const (
 	// followerDelay. So the archive waits for no election, and for no leader that can't reach the store.
 	leaderDelay   = 175 * time.Millisecond
 	followerDelay = 500 * time.Millisecond
+	// backlogDelay is how long a follower leaves the next segment to a writer with a backlog. If the store's bandwidth
+	// is the limit, a second copy would only slow that writer.
+	backlogDelay  = 3 * time.Second
 	retryInterval = 250 * time.Millisecond
 	// maxSegmentSize can be exceeded by a segment of one entry.
 	maxSegmentSize = 16 << 20
@@ -38,6 +41,9 @@ type logWriter struct {
 	// written is the head of writtenClusterID that the previous pass wrote as the leader, or zero.
 	written          head
 	writtenClusterID protocol.Hash
+	// seenIndex is that of the last known head. seenAt is when it was first read, or zero if this voter wrote it.
+	seenIndex uint64
+	seenAt    time.Time
 }
 
 func (w *logWriter) run(ctx context.Context) {
@@ -76,7 +82,14 @@ func (w *logWriter) extendArchive(ctx context.Context, view View, delay time.Dur
 			return err
 		}
 		w.recordHead(current, view)
+		if current.Last.Index != w.seenIndex {
+			w.seenIndex, w.seenAt = current.Last.Index, time.Now()
+		}
 		if w.lag.getAge() < delay {
+			return nil
+		}
+		if delay == followerDelay && current.HasBacklog && time.Since(w.seenAt) < backlogDelay {
+			service.Sleep(ctx, retryInterval)
 			return nil
 		}
 	}
@@ -89,6 +102,7 @@ func (w *logWriter) extendArchive(ctx context.Context, view View, delay time.Dur
 		return err
 	}
 	w.recordHead(next, view)
+	w.seenIndex, w.seenAt = next.Last.Index, time.Time{}
 	if view.Rank == 0 {
 		w.written, w.writtenClusterID = next, view.ClusterID
 	}
@@ -133,7 +147,7 @@ func (w *logWriter) findHead(ctx context.Context, cluster clusterStore, view Vie
 		own, isInLog := findEntry(view.Log, newest.lastIndex)
 		if newest.lastIndex >= current.Last.Index && isInLog && own.Term == newest.term {
 			w.isSnapshotNeeded.Store(false)
-			current.Last = own
+			current.Last, current.HasBacklog = own, false
 			return current, cluster.putSegment(ctx, headKey, current, nil)
 		}
 	}
@@ -162,9 +176,10 @@ func writeSegment(ctx context.Context, cluster clusterStore, view View, previous
 	for _, entry := range entries {
 		next.LogSize += int64(len(entry.GetData()))
 	}
+	next.HasBacklog = next.Last.Index < view.Position.Index
 	header := next
 	header.Previous = previous.Last
-	if next.Last.Index == view.Position.Index {
+	if !header.HasBacklog {
 		header.StateHash, header.Certificate = view.Position.StateHash, view.Certificate
 	}
 	ctx, cancel := context.WithTimeout(ctx, getUploadTimeout(next.LogSize-previous.LogSize))
