@@ -102,7 +102,8 @@ Failed rehearsals:
   namespaces shared one file system. The checker reported it at once.
 - Four cores can't carry the whole combined attack. A flood reached 29,211 claims only once the load had a higher priority.
 - A restarted monitor never became ready. It read one claim for each resolved epoch, one after another, and 20 epochs a second are
-  faster than a read of 160 ms. A resolved epoch has no pending claim, so it now reads none.
+  faster than a read of 160 ms. A resolved epoch has no pending claim, so that check now reads none. The next rehearsal passed.
+  It has no unit test: another check also reads resolved claims, which defeated a test that counted the reads.
 
 ## What the archive removes
 

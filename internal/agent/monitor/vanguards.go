@@ -34,8 +34,12 @@ func (c *endorsementCheck) findProblem(ctx context.Context) (string, error) {
 	}
 	view, _ := c.monitor.Tracker.Watch()
 	for id, epoch := range c.endorsed {
-		correct := view.Chain.FindClaim(epoch)
-		if epoch > view.ResolvedEpoch && (correct == nil || correct.ID == id) {
+		// A resolved epoch has no pending claim. With a read for each, the check could fall behind the chain for good.
+		if epoch <= view.ResolvedEpoch {
+			delete(c.endorsed, id)
+			continue
+		}
+		if correct := view.Chain.FindClaim(epoch); correct == nil || correct.ID == id {
 			continue
 		}
 		claim, err := c.monitor.Arbiter.GetClaim(ctx, id)

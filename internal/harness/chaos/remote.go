@@ -30,7 +30,7 @@ const (
 	barrierTime = 2 * time.Second
 	killTime    = 2 * time.Second
 	// proofRoundTrips is the number of round trips that P includes: for a seal and then a proposal, or for a wrong
-	// claim and then its proof, each from a client to a replica, on to the leader and to a majority, with a read between.
+	// claim and then its proof, each from a client to a replica, on to the leader and to a majority, and a read.
 	proofRoundTrips = 8
 )
 
