@@ -14,8 +14,8 @@
 // leaf may also take half of the expected time until the seal, so the leaves shrink toward the epoch's last block.
 //
 // A leaf for a slow worker is shorter in proportion to its measured speed, and all leaves are while workers keep
-// vanishing. A keyless worker gets at most about half of a proof at once. A few slots of a large fleet stay free for
-// required jobs.
+// vanishing. A keyless worker that can run any segment gets at most about half of a proof at once. A few slots of a
+// large fleet stay free for required jobs.
 //
 // # Data
 //

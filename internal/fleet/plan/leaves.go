@@ -72,9 +72,11 @@ func (r *round) selectLeafSize(j *Job, fullSize, gapSize, unassignedCount int, h
 }
 
 // limitLeafSize halves a long leaf of a keyless worker, if the join is cheap. The first loss of many of them comes
-// without a warning, and takes all their running leaves.
+// without a warning, and takes all their running leaves. With placed data the other half would wait for one of few
+// holders, which costs more than the loss: see journal/thousand-slots.md.
 func (r *round) limitLeafSize(j *Job, w *Worker, size int) int {
-	if w.IsExecutor() || r.getLeafCost(size) < minHalvedJoinCount*r.model.Join() || r.countCuts(r.getBudget(j.proof)) == 0 {
+	isWorthJoin := r.getLeafCost(size) >= minHalvedJoinCount*r.model.Join() && r.countCuts(r.getBudget(j.proof)) > 0
+	if w.IsExecutor() || w.holdings.IsPartial || !isWorthJoin {
 		return size
 	}
 	return (size + 1) / 2

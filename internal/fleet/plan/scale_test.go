@@ -166,6 +166,25 @@ func TestTasksGoWhereTheirDataIs(t *testing.T) {
 	}
 }
 
+// Each stripe has two holders, and a task takes time to load its segment, as at full size.
+func TestBacklogWithFewHoldersWastesLittle(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 16, 7)
+	s.LoadTime = 300 * ms
+	for epoch := range protocol.Uint64(8) {
+		for index, position := range rand.New(rand.NewPCG(uint64(epoch), 1)).Perm(16) {
+			holdings, stripe := &s.listKeylessWorkers()[position].Holdings, protocol.Uint64(index%8)
+			holdings.IsPartial = true
+			holdings.Ranges = append(holdings.Ranges,
+				fleet.SegmentRange{Epoch: epoch + 1, Start: stripe * 60 / 8, End: (stripe + 1) * 60 / 8})
+		}
+	}
+	s.AdvanceTo(2 * time.Second)
+	jobs := s.submitBacklog(8, 60, fleet.ClassRequired)
+	s.requireDelay(81*time.Second, jobs...) // The work takes 72.2 s.
+	assert.LessOrEqual(t, s.getTotalCPUTime(), time.Duration(len(jobs))*proofCost*102/100)
+}
+
 // The jobs of one epoch arrive first, and are split finely. Older and later ones follow while those leaves run.
 func TestProofThatLosesItsSlotsCanStillBeSplit(t *testing.T) {
 	t.Parallel()

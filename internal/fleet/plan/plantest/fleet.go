@@ -33,6 +33,8 @@ type Fleet struct {
 	// DownloadTime is for how long each pass occupies the one source of data, which serves them in turn.
 	DownloadTime   time.Duration
 	sourceFreeTime time.Duration
+	// LoadTime is for how long a pass or a leaf waits for its data, unless the worker's last task had the same segment.
+	LoadTime time.Duration
 	// wakeTime is the next time at which the planner or a worker has something to do.
 	wakeTime    time.Duration
 	workersByID map[*plan.Worker]*Worker

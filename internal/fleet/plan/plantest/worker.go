@@ -40,6 +40,7 @@ type Worker struct {
 	runs       []run
 	// updateTime is the time up to which runs is current, and wakeTime that of the next report.
 	updateTime, wakeTime time.Duration
+	loadedJob            fleet.Job
 	// fetchedJob is held from fetchEndTime on, if Holdings.IsFetching is set.
 	fetchedJob   fleet.Job
 	fetchEndTime time.Duration
@@ -83,6 +84,9 @@ func (f *Fleet) applyOrder(w *Worker, order fleet.Order) {
 		if started.Kind == fleet.KindExecute {
 			f.sourceFreeTime = max(f.sourceFreeTime, f.Now) + f.DownloadTime
 			started.dataTime = f.sourceFreeTime
+		}
+		if started.Kind <= fleet.KindLeaf && started.Job != w.loadedJob {
+			started.dataTime, w.loadedJob = max(started.dataTime, f.Now)+f.LoadTime, started.Job
 		}
 		w.runs = append(w.runs, started)
 	}
@@ -130,7 +134,7 @@ func (f *Fleet) takeReport(w *Worker) fleet.Report {
 			nextWork = min(nextWork, blockCost-r.cpuTime%blockCost)
 		}
 		if f.Now < r.dataTime {
-			progress = fleet.Progress{}
+			progress, w.wakeTime = fleet.Progress{}, min(w.wakeTime, r.dataTime)
 		} else if nextWork > 0 {
 			w.wakeTime = min(w.wakeTime, f.Now+time.Duration(math.Ceil(float64(nextWork)/w.Speed)))
 		}
