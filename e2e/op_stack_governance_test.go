@@ -186,8 +186,8 @@ func (g *governedChain) payThroughUpgrade(index byte, upgrade func()) {
 		state, err := g.contracts.GetWithdrawalState(g.ctx, started.Hash)
 		return err == nil && state.TimeLeftMs != nil
 	})
-	upgrade()
 	require.Zero(g.t, g.chain.getL1Balance(started.Target).Sign())
+	upgrade()
 	g.stack.Registry.Call("setFinalityDelay", new(big.Int))
 	g.requirePayment(started)
 }
