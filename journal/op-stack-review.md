@@ -10,11 +10,12 @@ A model that had written none of [l1-scans.md](l1-scans.md), [portal-pause.md](p
 `init --hosts` on three loopback addresses and three op-geth nodes. Every key is in SoftHSM or in one of two local-kms servers, of which one
 takes 50 ms. No file of the deployment is a keystore or a password, before or after. An outsider's wrong claim of epoch 1 is eliminated,
 and L1 gets the right root. Before each of a new lockbox, a migration and a detach, the finalizer has proven a withdrawal that the portal
-can't pay yet, and it pays that one afterwards. No service restarts. It takes 94 to 96 s with the race detector.
+can't pay yet, and it pays that one afterwards. No service restarts. It takes 94 to 97 s with the race detector.
 
 `TestExternalKeyOfEachRoleIsRotated`, **the rotation test**, replaces the external key of a voter, the sequencer, two executors, a prover,
 the proposer, a monitor, a relayer, the finalizer, a governor and the guardian. Their old KMS then hangs, and another host is lost. A withdrawal
-is still paid, and the new guardian's pause reaches the portal. It takes 81 s.
+is still paid, and the new guardian's pause reaches the portal. It took 81 and 86 s, and 113 to 135 s while the machine had a load
+average above 100. One such run was cut off at its last governance action by the timeout of a batch of runs.
 
 Neither found a defect in the product. Both first failed by their own errors: one started a withdrawal before any replica ran, and the other
 kept the default withdrawal delay, and waited nine minutes for it.
