@@ -196,7 +196,7 @@ func TestVoterIgnoresCertificatesOfSignersThatOnlyTheLogNames(t *testing.T) {
 		voter.settings.RootCheck.Signers = []protocol.Address{c.nodes[0].member.Signer, voter.member.Signer, {1}}
 		voter.start()
 		voter.requireCertified(c.resolveRoot(getCorrectRoot(1), protocol.Hash{}))
-		voter.waitForProblem("no root for epoch 1")
+		voter.waitForProblem("no root for epoch 1: the replica's log has the cause")
 		require.Zero(t, voter.GetStatus().RootCheck.ConfirmedEpoch)
 	})
 }

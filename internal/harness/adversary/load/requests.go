@@ -173,6 +173,11 @@ func (b *requestBuilder) buildArgument(position int, param api.Param) any {
 		return slices.Repeat(b.plan.Hashes, b.getItemCount()/len(b.plan.Hashes)+1)[:b.getItemCount()]
 	case *protocol.Address:
 		return b.identity.Address()
+	case *[]protocol.Address:
+		return []protocol.Address{b.identity.Address()}
+	case *protocol.Statement:
+		count := protocol.Uint64(min(b.getItemCount(), protocol.MaxBatchReleaseCount))
+		return protocol.Statement{Subject: protocol.SubjectReleases, First: 1, Count: count, Nonce: b.chooseHash()}
 	case *protocol.Signature:
 		return b.identity.SignDigest(b.chooseHash())
 	case *protocol.Submission:

@@ -23,6 +23,7 @@ const (
 	storeName       = "chain"
 	chainConfigName = "config.toml"
 	genesisRootName = "genesis-root"
+	genesisName     = "genesis.toml"
 
 	// minProductionInterval keeps a small chain from passing the last earlier block by more than a few percent.
 	minProductionInterval = 3 * time.Second
@@ -88,6 +89,7 @@ func (o *Options) produceEarlierBlocks(ctx context.Context, directory string) er
 	return errors.Join(err, node.Stop(),
 		os.Rename(filepath.Join(node.GetDataDirectory(), storeName), filepath.Join(directory, storeName)),
 		os.Rename(node.GetConfigPath(), filepath.Join(directory, chainConfigName)),
+		os.Rename(filepath.Join(filepath.Dir(node.GetConfigPath()), genesisName), filepath.Join(directory, genesisName)),
 		os.WriteFile(filepath.Join(directory, genesisRootName), []byte(network.Domain.GenesisRoot.Hex()), 0o600))
 }
 

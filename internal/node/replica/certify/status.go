@@ -43,12 +43,12 @@ func (c *checker) probeNode(ctx context.Context) {
 		previous, _ = c.options.State.Watch()
 		problem := ""
 		if err != nil && ctx.Err() == nil {
-			problem = err.Error()
+			problem = describePublicly(err)
 		}
 		hadProblem := *c.problem.Swap(&problem) != ""
 		switch {
 		case problem != "" && !hadProblem:
-			logger.Warn("the rollup node does not confirm a resolved root", "error", problem)
+			logger.Warn("the rollup node does not confirm a resolved root", "error", err)
 		case err == nil && hadProblem:
 			logger.Info("the rollup node confirms the resolved roots again")
 		}
@@ -61,7 +61,7 @@ func (c *checker) compareRoot(ctx context.Context, epoch protocol.Uint64) error 
 		return nil
 	}
 	if err != nil {
-		return fmt.Errorf("the rollup node gives no root for epoch %d: %w", epoch, err)
+		return &noRootError{epoch: epoch, cause: err}
 	}
 	// A replica without a readable state says so in its readiness.
 	_ = c.options.State.ReadArchive(func(archive tournament.Archive) {
@@ -77,6 +77,27 @@ func (c *checker) compareRoot(ctx context.Context, epoch protocol.Uint64) error 
 		}
 	})
 	return err
+}
+
+// noRootError means that the rollup node has not answered. Its cause names the node's private address.
+type noRootError struct {
+	epoch protocol.Uint64
+	cause error
+}
+
+func (e *noRootError) Error() string { return e.describeCause(e.cause.Error()) }
+func (e *noRootError) Unwrap() error { return e.cause }
+
+func (e *noRootError) describeCause(cause string) string {
+	return fmt.Sprintf("the rollup node gives no root for epoch %d: %s", e.epoch, cause)
+}
+
+// describePublicly returns the text of err for the status, which anyone can read.
+func describePublicly(err error) string {
+	if noRoot, isNoRoot := errors.AsType[*noRootError](err); isNoRoot {
+		return noRoot.describeCause("the replica's log has the cause")
+	}
+	return err.Error()
 }
 
 func newMismatchError(resolved protocol.Root, computed protocol.Hash) error {
