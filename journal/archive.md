@@ -82,7 +82,8 @@ surviving history, so a longer loss appears as an ordinary violation. Of the las
 and the archived acknowledgements. Its model repeats the restore, and must equal the restore's report before and after.
 
 Eleven restores under load on one machine lost 0-177 ms of acknowledgements. The first two runs failed through errors of the model:
-the offset of account versions, and one more use of the version.
+the offset of account versions, and one more use of the version. The first run with every other fault failed too: the harness approved
+versions of the signers below those of a restored cluster, which rightly refused the change.
 
 Five voters in three regions, as network namespaces 80 ms apart, with the store and the clients in a fourth:
 

@@ -54,7 +54,8 @@ func (i *injector) approveReplacement(target *host) {
 		return
 	}
 	signers := i.GetNetwork().Signers
-	lastVersion := 2 * rules.GovernanceCount // No action approves more than two versions.
+	// No action approves more than two versions. A restored cluster numbers them from the same offset as its events.
+	lastVersion := protocol.Uint64(i.firstEventNumber.Load()) + 2*rules.GovernanceCount
 	i.submitGovernance(protocol.Governance{
 		RevokeCertificates: []protocol.Hash{pki.GetSerial(certificate)},
 		SignerSets: []protocol.SignerSet{
