@@ -86,10 +86,11 @@ func (o *Options) produceEarlierBlocks(ctx context.Context, directory string) er
 	if err == nil {
 		err = waitForMetric(ctx, node, "arbiter_rollup_head_block", o.CountEarlierBlocks())
 	}
+	genesisPath := filepath.Join(filepath.Dir(node.GetConfigPath()), genesisName)
 	return errors.Join(err, node.Stop(),
 		os.Rename(filepath.Join(node.GetDataDirectory(), storeName), filepath.Join(directory, storeName)),
 		os.Rename(node.GetConfigPath(), filepath.Join(directory, chainConfigName)),
-		os.Rename(filepath.Join(filepath.Dir(node.GetConfigPath()), genesisName), filepath.Join(directory, genesisName)),
+		os.Rename(genesisPath, filepath.Join(directory, genesisName)),
 		os.WriteFile(filepath.Join(directory, genesisRootName), []byte(network.Domain.GenesisRoot.Hex()), 0o600))
 }
 

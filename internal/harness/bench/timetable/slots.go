@@ -43,8 +43,8 @@ type Shortfall struct {
 	SlotCount  int
 }
 
-// ListShortfalls returns the intervals between start and end in which processes were lost, or had yet to join, in order.
-// A process counts as present for uploadTimeout around its samples, so that no shortfall is overstated.
+// ListShortfalls returns the intervals between start and end in which processes were lost, or had yet to join, in
+// order. A process counts as present for uploadTimeout around its samples, so that no shortfall is overstated.
 func ListShortfalls(histories []History, start, end time.Time) (shortfalls []Shortfall) {
 	changes := []slotChange{{time: start}, {time: end}}
 	for _, history := range histories {
