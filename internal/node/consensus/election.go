@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -40,8 +39,14 @@ type elector struct {
 
 	// campaignAt is when a replica that knows no leader starts its next pre-vote.
 	campaignAt time.Duration
+	// lostLeaderID is the last leader that this replica has given up, until it knows a leader again.
+	lostLeaderID uint64
 	// canYield is set from the loss of a leader until yieldCampaign has postponed campaignAt.
 	canYield bool
+	// voteDueAt is the time by which a request for a vote should follow the last granted pre-vote.
+	voteDueAt time.Duration
+	// hasDefeatedCandidate is set for one iteration if this replica refuses a candidate that needs its vote.
+	hasDefeatedCandidate bool
 	// voteEndsAt is when the current term's vote has failed, apart from the time that the disks take. It can be 0.
 	voteEndsAt time.Duration
 	// syncSeenAt is when isWaitingForDisks last saw a running fsync that a vote needs.
@@ -61,51 +66,39 @@ func (e *elector) getRoundTrip() time.Duration {
 	return min(roundTrip, e.electionTimeout/4)
 }
 
+// listElectors returns the voters that an election can count on, in the order of their first campaigns: the responsive
+// ones without lostLeaderID. If those are no majority, this replica may be the slow one, and it lists the others too.
+func (e *elector) listElectors() []uint64 {
+	members := e.node.getApplied().Members
+	ids := slices.DeleteFunc(slices.Clone(members.VoterIDs), func(id uint64) bool { return id == e.lostLeaderID })
+	isAbsent := func(id uint64) bool { return id != e.node.id && !e.peers.IsResponsive(id) }
+	if responsive := slices.DeleteFunc(slices.Clone(ids), isAbsent); len(responsive) >= members.GetMajority() {
+		return responsive
+	}
+	return ids
+}
+
+// getVoteRoundTrip is getRoundTrip for listElectors, so that a slow minority delays no campaign.
+func (e *elector) getVoteRoundTrip() time.Duration {
+	ids := e.listElectors()
+	if len(ids) < e.node.getApplied().Members.GetMajority() { // One of two voters needs the lost leader's vote.
+		return e.getRoundTrip()
+	}
+	return min(e.peers.GetRoundTrip(ids), e.electionTimeout/4)
+}
+
+// getElectionDuration returns a time in which each elector can campaign, and the last one collect its votes.
+func (e *elector) getElectionDuration() time.Duration {
+	return e.electionTimeout + time.Duration(len(e.listElectors()))*2*e.getVoteRoundTrip()
+}
+
 func (e *elector) observeMessage(message *raftpb.Message) {
 	kind := message.GetType()
 	if (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && message.GetTerm() >= e.node.status.GetTerm() {
 		e.silence.observeLeader(e.node.now, message.GetFrom())
 	}
-	if kind == raftpb.MsgPreVote {
-		e.yieldCampaign(message)
-	}
-	if kind == raftpb.MsgVote {
-		e.orderRivals(message)
-	}
-}
-
-// yieldCampaign postpones the first campaign of a follower that grants request. The grant passes the log writer, so a
-// pre-vote of its own could overtake it, be granted too, and split the vote. It yields only once, because the sender
-// may be unable to reach a majority.
-func (e *elector) yieldCampaign(request *raftpb.Message) {
-	status := e.node.raw.BasicStatus()
-	if e.canYield && status.RaftState == raft.StateFollower && status.Lead == raft.None && e.compareLog(request) <= 0 {
-		e.canYield = false
-		e.campaignAt = max(e.campaignAt, e.node.now+campaignInterval+2*e.getRoundTrip())
-	}
-}
-
-// compareLog returns 1 if this replica's log is more recent than that of a candidate, and -1 if it is less recent.
-func (e *elector) compareLog(request *raftpb.Message) int {
-	lastIndex, _ := e.node.log.LastIndex()
-	lastTerm, _ := e.node.log.Term(lastIndex)
-	return cmp.Or(cmp.Compare(lastTerm, request.GetLogTerm()), cmp.Compare(lastIndex, request.GetIndex()))
-}
-
-// orderRivals keeps two candidates of one term from splitting the next vote too. The one with the more recent log, or
-// else the lower ID, campaigns again first. The other follows in case that one cannot reach a majority.
-func (e *elector) orderRivals(request *raftpb.Message) {
-	node := e.node
-	if node.status.RaftState != raft.StateCandidate || request.GetTerm() != node.status.GetTerm() {
-		return
-	}
-	precedence := cmp.Or(e.compareLog(request), cmp.Compare(request.GetFrom(), node.id))
-	firstCampaignAt := node.now + e.electionTimeout/4 + 2*e.getRoundTrip()
-	if precedence < 0 {
-		e.campaignAt = max(e.campaignAt, firstCampaignAt+e.electionTimeout/2+2*e.getRoundTrip())
-	} else if e.leaderlessTermCount <= quickTermCount {
-		e.campaignAt = min(e.campaignAt, firstCampaignAt)
-		e.voteEndsAt = min(e.voteEndsAt, firstCampaignAt)
+	if kind == raftpb.MsgPreVote || kind == raftpb.MsgVote {
+		e.observeCampaign(message)
 	}
 }
 
@@ -126,11 +119,10 @@ func (e *elector) forgetLeader(peerID uint64) {
 		return
 	}
 	_ = node.raw.ForgetLeader() // It cannot fail.
-	e.canYield = true
-	isPeer := func(id uint64) bool { return id == peerID }
-	rank := slices.Index(slices.DeleteFunc(slices.Clone(node.getApplied().Members.VoterIDs), isPeer), node.id)
+	e.canYield, e.lostLeaderID = true, peerID
+	rank := slices.Index(e.listElectors(), node.id)
 	// The first delay lets the other followers notice the loss too.
-	e.campaignAt = node.now + campaignStagger/5 + time.Duration(rank)*(campaignStagger+2*e.getRoundTrip())
+	e.campaignAt = node.now + campaignStagger/5 + time.Duration(rank)*(campaignStagger+2*e.getVoteRoundTrip())
 }
 
 // observeStatus updates the node's status, and reports whether a leader is new.
@@ -159,7 +151,7 @@ func (e *elector) observeStatus() (isLeaderNew bool) {
 
 func (e *elector) recordLeader() {
 	node := e.node
-	e.leaderKnownAt = node.now
+	e.leaderKnownAt, e.lostLeaderID = node.now, raft.None
 	e.leaderlessTermCount = 0
 	e.voteEndsAt = 0
 	term := node.status.GetTerm()
@@ -179,8 +171,14 @@ func (e *elector) recordLeader() {
 
 func (e *elector) campaignIfDue() {
 	node := e.node
+	hasDefeatedCandidate := e.hasDefeatedCandidate
+	e.hasDefeatedCandidate = false
 	if node.status.Lead != raft.None {
 		return
+	}
+	isAwaitingResult := e.voteEndsAt != 0 && node.status.GetVote() != raft.None
+	if hasDefeatedCandidate && node.status.RaftState == raft.StateFollower && !isAwaitingResult {
+		e.campaignAt, e.voteEndsAt = node.now, 0
 	}
 	if node.now >= e.campaignAt {
 		if !e.isWaitingForDisks() && (e.canCampaign == nil || e.canCampaign()) {
@@ -209,27 +207,8 @@ func (e *elector) isWaitingForDisks() bool {
 }
 
 func (e *elector) postponeCampaign(delay time.Duration) {
-	delay += 2 * e.getRoundTrip()
+	delay += 2 * e.getVoteRoundTrip()
 	e.campaignAt = e.node.now + delay + rand.N(delay+campaignStagger)
-}
-
-// ignorePreVote reports whether request crossed this replica's own pre-vote, and has an equal log and a higher ID.
-// Granting both would split the vote. The precedence expires, because this replica may be unable to reach a majority.
-// It also repeats that pre-vote if request has a shorter log, which Raft refuses.
-func (e *elector) ignorePreVote(request *raftpb.Message) bool {
-	node := e.node
-	status := node.raw.BasicStatus()
-	lastIndex, _ := node.log.LastIndex()
-	switch {
-	case status.RaftState != raft.StatePreCandidate, request.GetTerm() != status.GetTerm()+1:
-		return false
-	case node.now-e.leaderKnownAt > e.electionTimeout, !node.hasDurableEntry(request.GetIndex(), request.GetLogTerm()):
-		return false
-	case request.GetIndex() == lastIndex && request.GetFrom() < node.id:
-		return false
-	}
-	e.campaignAt = node.now // The sender may have ignored the last pre-vote while it still had a leader.
-	return request.GetIndex() == lastIndex
 }
 
 // postponeStepDown keeps a leader whose majority has been silent for less than one of that majority's slow fsyncs. An

@@ -15,7 +15,7 @@ import (
 	"arbiter/internal/node/storage"
 )
 
-// loop is the goroutine that owns the Raft node and the five parts below it. It never waits for a write, for the
+// loop is the goroutine that owns the Raft node and the six parts below it. It never waits for a write, for the
 // network or for the state machine. Other goroutines reach it through the router's inbox.
 type loop struct {
 	node        *raftNode
@@ -24,6 +24,7 @@ type loop struct {
 	slowLeader  *slowLeaderDetector
 	earlyCommit *earlyCommit
 	forks       *forkFilter
+	appends     *appendLimiter
 
 	machine  Machine
 	peers    *peers.Set
@@ -57,7 +58,7 @@ func newLoop(n *Incarnation) (*loop, error) {
 	d := n.dependencies
 	l := &loop{
 		node: node, earlyCommit: newEarlyCommit(node, lastIndex), highestIndex: lastIndex, unpreviewedIndex: lastIndex,
-		machine: n.applier.machine, peers: d.peers, disk: d.disk,
+		appends: newAppendLimiter(node), machine: n.applier.machine, peers: d.peers, disk: d.disk,
 		store: n.store, pending: n.pending, barriers: n.barriers,
 		canVoteFor: d.options.CanVoteFor, canFollow: d.options.CanFollow,
 		isAwaitingPeerQuery: !n.hasQueriedPeers.Load(), dropsPeerMessages: !n.hasQueriedPeers.Load(),
@@ -140,7 +141,7 @@ func (l *loop) step(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case l.failure != nil, l.dropsPeerMessages && !l.isReleasedBySync(message):
 		return
-	case l.slowLeader.handleMessage(message):
+	case l.slowLeader.handleMessage(message), l.elector.ignoreLostLeader(message):
 		return
 	case l.forks.isFromForkedLeader(message), l.forks.isFalseAck(message, l.highestIndex):
 		return
@@ -156,6 +157,8 @@ func (l *loop) step(message *raftpb.Message) {
 		l.elector.forgetLeader(message.GetFrom())
 		return
 	case l.isSenderRefused(message):
+		return
+	case kind == raftpb.MsgHeartbeatResp && l.appends.dropResponse(message):
 		return
 	case kind == raftpb.MsgPreVote && l.elector.ignorePreVote(message):
 		return
@@ -283,6 +286,7 @@ func (l *loop) dispatchReady() {
 func (l *loop) dispatchMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		l.appends.removeRepeatedEntries(message)
 		setDurableIndex(message, l.node)
 		l.evidence.attachEvidence(message)
 	case raftpb.MsgReadIndexResp:

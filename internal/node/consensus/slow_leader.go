@@ -85,8 +85,8 @@ type slowLeaderDetector struct {
 	complaints map[uint64]complaint
 
 	last dismissal
-	// dismissedAt is when last arrived.
-	dismissedAt time.Duration
+	// dismissedAt is when last arrived. Its leader's messages are dropped until ignoredUntil.
+	dismissedAt, ignoredUntil time.Duration
 	// unimprovedAt is the last time at which no leader was doing better than the dismissed one.
 	unimprovedAt time.Duration
 }
@@ -104,9 +104,14 @@ func (d *slowLeaderDetector) tick() {
 	current, hasAlternative := d.prober.getMajorityLatency(members.GetMajority(), status.Lead)
 	// A late tick shows that this process was not running, which can be all that has delayed an answer.
 	reference := d.addReference(max(current, interval-d.elector.getTickInterval()), latency)
-	if status.GetTerm() != d.term || status.Lead == raft.None || status.Lead == node.id {
+	if status.GetTerm() != d.term || status.Lead == node.id || d.isIgnored(d.term) {
 		d.term, d.delay, d.countedUntil, d.unimprovedAt = status.GetTerm(), 0, node.now, node.now
 		clear(d.complaints)
+		return
+	}
+	if status.Lead == raft.None {
+		// The sum stays, because a leader whose link has slowed down falls silent, and is then heard again.
+		d.countedUntil, d.unimprovedAt = node.now, node.now
 		return
 	}
 	d.forgetDismissalIfImproved(latency, min(current, d.elector.getRoundTrip()))
@@ -171,6 +176,9 @@ func (d *slowLeaderDetector) complain() {
 	node := d.node
 	members := node.getApplied().Members
 	own := dismissal{term: d.term, latency: d.peakLatency, isRepeated: d.last.latency != 0}
+	if d.last.term == d.term { // The last dismissal has led to no election, so no successor has been tried.
+		own.isRepeated = d.last.isRepeated
+	}
 	d.complaints[node.id] = complaint{own, node.now}
 	agreed, complaintCount := own, 0
 	for _, id := range members.VoterIDs {
@@ -195,10 +203,10 @@ func decodeDismissal(message *raftpb.Message) dismissal {
 	return dismissal{message.GetLogTerm(), time.Duration(message.GetIndex()), message.GetReject()}
 }
 
-// isIgnored reports whether the leader of term has been dismissed. That lasts only for an election timeout, after which
+// isIgnored reports whether the leader of term has been dismissed. That lasts only for one election, after which
 // the members follow it again unless they have elected another.
 func (d *slowLeaderDetector) isIgnored(term uint64) bool {
-	return term == d.last.term && d.node.now < d.dismissedAt+d.elector.electionTimeout
+	return term == d.last.term && d.node.now < d.ignoredUntil
 }
 
 // handleMessage reports whether the message is consumed: one about slow leaders, or one from a dismissed leader.
@@ -238,6 +246,7 @@ func (d *slowLeaderDetector) dismissLeader(decided dismissal) {
 			d.elector.postponeCampaign(d.elector.electionTimeout / 2)
 		}
 	}
+	d.ignoredUntil = node.now + d.elector.getElectionDuration()
 }
 
 func (d *slowLeaderDetector) isEarlierVersion(id uint64) bool {

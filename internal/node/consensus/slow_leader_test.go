@@ -39,7 +39,11 @@ type linkedCluster struct {
 }
 
 func startLinkedCluster(t *testing.T, size int) linkedCluster {
-	c := linkedCluster{newStoppedCluster(t, size), map[link]*tcpproxy.Proxy{}}
+	return startWithLinks(newStoppedCluster(t, size), 0)
+}
+
+func startWithLinks(stopped *testCluster, roundTrip time.Duration) linkedCluster {
+	c := linkedCluster{stopped, map[link]*tcpproxy.Proxy{}}
 	for _, source := range c.nodes {
 		source.settings.Peers = map[string]string{}
 		for _, target := range c.nodes {
@@ -47,6 +51,7 @@ func startLinkedCluster(t *testing.T, size int) linkedCluster {
 			c.proxies[link{source, target}], source.settings.Peers[target.member.Name] = proxy, proxy.Address()
 		}
 	}
+	c.setRoundTrip(roundTrip, c.nodes...)
 	c.startNodes()
 	time.Sleep(time.Second) // Each node gets the status of each other one.
 	return c

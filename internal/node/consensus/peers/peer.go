@@ -20,6 +20,8 @@ const (
 	unreadyPingInterval = 10 * time.Millisecond
 	// maxUninterruptedPing covers the two round trips of 80 ms from a connection's certificate to its first answer.
 	maxUninterruptedPing = 200 * time.Millisecond
+	// maxResponsiveAge covers a pingInterval and two round trips of 80 ms.
+	maxResponsiveAge = 300 * time.Millisecond
 )
 
 // Peer is the sending side of the link to another replica.
@@ -43,7 +45,9 @@ type Peer struct {
 	// Only the goroutine that pings writes the fields below.
 	status    atomic.Pointer[peerapi.Status]
 	roundTrip atomic.Int64
-	padding   paddingSchedule
+	// pingDuration is that of the last answered ping.
+	pingDuration atomic.Int64
+	padding      paddingSchedule
 	// isSenderUnready means that this replica took part in Raft at the last ping, but was not ready.
 	isSenderUnready bool
 	// loggedFailure is the class of the failure that was logged since the last answer, or nil.
@@ -135,10 +139,16 @@ func (p *Peer) getPingInterval() time.Duration {
 	return pingInterval
 }
 
+// getPingTimeout lets a ping on a slow link wait for a full congestion window. A new connection would only be slower.
+func (p *Peer) getPingTimeout() time.Duration {
+	timeout := p.set.options.PingTimeout
+	return timeout + 2*min(time.Duration(p.pingDuration.Load()), timeout)
+}
+
 // ping reports whether the connections are worth keeping. One that is still being established always is.
 func (p *Peer) ping(ctx context.Context, client *peerapi.Client) bool {
 	options := &p.set.options
-	callContext, cancel := context.WithTimeout(ctx, options.PingTimeout)
+	callContext, cancel := context.WithTimeout(ctx, p.getPingTimeout())
 	defer cancel()
 	wasEstablished := client.IsEstablished()
 	start := time.Now()
@@ -179,6 +189,7 @@ func (p *Peer) recordFailure(err error) {
 func (p *Peer) recordAnswer(answer *peerapi.Status, elapsed time.Duration) {
 	p.loggedFailure = nil
 	answer.ReceivedAt = time.Now()
+	p.pingDuration.Store(int64(elapsed))
 	if min(elapsed, time.Since(*p.reachableSince.Load())) > maxUninterruptedPing {
 		p.reachableSince.Store(new(answer.ReceivedAt))
 	}

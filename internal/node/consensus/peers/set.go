@@ -25,7 +25,7 @@ type Options struct {
 	Addresses map[string]string
 	Dialer    transport.Dialer
 	ClientTLS func(name string) *tls.Config
-	// PingTimeout is the silence after which established connections are replaced.
+	// PingTimeout is the silence after which established connections are replaced. Slow pings can triple it.
 	PingTimeout time.Duration
 	Logger      *slog.Logger
 
@@ -166,6 +166,13 @@ func (s *Set) IsReady(id uint64) bool {
 func (s *Set) WasReadyWithin(id uint64, maxAge time.Duration) bool {
 	status := s.GetStatus(id)
 	return status != nil && status.IsReady && time.Since(status.ReceivedAt) <= maxAge
+}
+
+// IsResponsive reports whether a peer has answered a ping recently, and quickly enough to do so all the time.
+func (s *Set) IsResponsive(id uint64) bool {
+	known, status := s.Find(id), s.GetStatus(id)
+	return known != nil && status != nil &&
+		max(time.Since(status.ReceivedAt), pingInterval+time.Duration(known.pingDuration.Load())) <= maxResponsiveAge
 }
 
 // GetRoundTrip returns the round-trip time to the most distant of the peers with the IDs.

@@ -1,0 +1,93 @@
+# Five voters in three regions
+
+## The question for real machines
+
+Do five voters that are 80 ms apart keep every promise under the combined attack, while the leader's region is slowed, then cut off, and
+finally every disk is lost? One machine cannot answer that: the load needs more cores than it has to spare, and a proxy's delay hides TCP.
+
+`scripts/regions.sh` ran on five voters with 4 cores each (node-1 and 2 in region a, 3 and 4 in b, 5 in c), and a coordinator with 8.
+Region a had a round trip of 1,200 ms for 18 s, and was cut off 25 s later.
+
+## The first run failed
+
+| recovery | measured | limit |
+|---|---|---|
+| the leader's region slows down | **2.43 s** without a write, and the election after 4.3 s | 2 s |
+| the slow region is a minority of followers | **7.25 s** without a write | 2 s |
+| the leader's region is cut off | 1.89 s | 2 s |
+| the archive's lag | 3 ms; 5 acknowledged proposals were lost | 1 s |
+| `arbiter restore` | 7.2 s | none |
+| the first write after the restore | 1.29 s | 2 s |
+| the final reads | **not finished** | 60 s |
+
+It acknowledged 206,115 writes. The coordinator was starved for 14 s in all, which was the first suspect, and no cause.
+Six network namespaces with a delaying router, on seven shared cores, reproduced the second and the last failure in the first attempt.
+
+## A slow follower stopped the leader
+
+node-3 led, answered pings throughout, and yet sent no heartbeat for 11.7 s. So only its Raft loop stood still. With a temporary log line, the
+namespaces showed iterations of 1.3 and 1.7 s, of which 99% were 352 and 374 reads of the log.
+
+After a reconnection, Raft does not know a follower's last index. Until an append is answered, it repeats that append, of up to 1 MiB, for each
+response to a heartbeat. Every linearizable read causes a heartbeat, and the slow link delivered hundreds of responses at once. The follower
+was behind the 32 MiB of cached entries, so each cost 4.5 ms of reading and decoding. The copies then queued on the slow link.
+The other two healthy voters could elect nobody without node-3, and waited until region a was fast again. When node-3 woke, it was such a
+follower itself, which is the likely reason that its successor was replaced as slow.
+
+| option | why not |
+|---|---|
+| read the log outside the loop | The library reads synchronously, and the copies would still fill the link. |
+| let the storage return a placeholder entry, and remove it before sending | No read at all, but the library would be given a false log. |
+| fewer heartbeats for reads | It delays every read, and only divides the cost. |
+| **such a follower's responses count once in 100 ms, and a repeated append has no entries** | Chosen: `append_limiter.go`. |
+
+On simulated time, a follower that lacked 0.95 MB at a round trip of 400 ms was sent 17.3 MB before, and 1.6 MB now, with all other traffic.
+
+## The connections flapped
+
+A ping had 1.5 s. One that waits for a congestion window takes two round trips, or 2.4 s, so the connections were replaced every 4 to 6 s. New
+ones start with the smallest window, and each reconnection led to the repeated appends above. The timeout is now 1.5 s plus twice the last
+ping's duration, and at most 4.5 s. A link that was fast until it was cut is still replaced after 1.5 s.
+
+## The election lost its race with the old leader
+
+When the delay rises by 560 ms, the leader is silent for that long, and is then heard again. The timeout is 500 ms. So the election starts just
+as the old leader returns, which the tests had missed: five voters had been tested only without a distance between the healthy ones. And the
+election needs all three of them, so only the longest log can win.
+
+| cause | change |
+|---|---|
+| A silence reset the sum of the leader's delays. A dismissal that followed then took each follower for a slow one, and postponed its campaign. | Only a new term or a dismissal resets the sum. |
+| A dismissed leader was ignored for 500 ms, but the fourth voter in the order campaigned after 525 ms. | It is ignored for as long as every voter's turn takes. |
+| A second dismissal of one leader counted as a slow successor, after which the slowness was tolerated for 30 s. | It needs a new term. This was found by reading. |
+| Slow and absent voters had a turn in the order, and the most distant voter set its length. | Only voters that answer pings count, if they are a majority. |
+| The voter with the longest log waited for its turn while it refused the others. | If the refused candidate needs its vote, it campaigns at once. |
+| A voter granted a pre-vote, followed the old leader again, and then refused the vote: it had a leader, or a longer log. | It ignores the lost leader until the vote is due. |
+| A voter that heard the old leader ignored a real candidate, which can never return to that leader's term. | A voter's request for a vote ends the trust in the leader. |
+
+The slowest write of a healthy voter, on simulated time, with 24 trials for each round trip of the leader's region. A trial ended after 3.4 s.
+
+| version | round trips | trials | over 2 s | slowest |
+|---|---|---|---|---|
+| before | 0.9-1.3 s, and a cut | 192 | 40 | no write |
+| the first five changes | the same | 192 | 4 | no write |
+| and the sixth, for the first pre-vote only | also 1.4-1.7 s | 264 | 3 | 3.13 s |
+| all seven | also 1.9 and 2.2 s | 312 | 0 | 1.47 s |
+
+The first five were not measured apart. A first version of the test passed before any change, in at most 1.14 s: its logs were equal.
+
+## The final reads were the harness's fault
+
+After the load, the harness reads every list from every replica, page by page, within 60 s. That is 300 pages here, and each is a linearizable
+read of three round trips, or 72 s in all. `complete_history` failed only because those lists were missing. The timeout now adds 3,000
+round trips. On one machine it is unchanged, and no promise has this limit.
+
+## A restored cluster went back behind a seen root
+
+Only the namespaces showed this. Their restore lost the last 30 ms, in which 13 epochs had resolved, and no bridge had recorded those.
+`getRoot("latest", seenEpoch)` then returned the older root, against `monotonic_reads`. The Go client refuses such a root if it has seen the
+certificate, but other callers got it.
+
+The checker could have excused what the last second loses. Instead the restored cluster now answers `recovering` until the epoch has resolved
+again. It does so only for sealed epochs, and a cluster that was never restored does not, because the Go client also passes epochs that one
+replica has merely reported. A read without `seenEpoch` can still go back by that second.
