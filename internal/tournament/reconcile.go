@@ -7,6 +7,9 @@ import (
 	"arbiter/protocol"
 )
 
+// IsRestored reports whether the state has passed Reconcile.
+func (m *Machine) IsRestored() bool { return m.header.versionOffset != 0 }
+
 // Reconcile prepares a backup's state for a new cluster. It replays everything that record has and the state
 // lacks, and restarts the windows of every pending claim, since the backup may lack a rival.
 // The caller has verified the certificates in record. After an error, the machine and its store are unusable.

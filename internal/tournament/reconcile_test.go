@@ -61,6 +61,8 @@ func TestReconcileAgreesWithAnyBridgeRecordAfterAnyBackup(t *testing.T) {
 		record.Payouts = record.Payouts[:len(record.Payouts)-unexecutedCount]
 		restored, err := g.h.restoreBackup(backups[rapid.IntRange(0, len(backups)-1).Draw(t, "backup")], record)
 		require.NoError(t, err)
+		require.True(t, restored.IsRestored())
+		require.False(t, g.h.IsRestored())
 
 		// Anyone can send the whole lost history again.
 		for index, outcome := range restored.applyEntry(g.sent...) {

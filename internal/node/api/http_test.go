@@ -197,6 +197,26 @@ func TestPartitionedReplicaServesOnlyResolvedRoots(t *testing.T) {
 	}
 }
 
+type restoredReplica struct{ api.Replica }
+
+func (restoredReplica) IsRestored() bool { return true }
+
+func TestRestoredClusterGivesNoRootBeforeTheSeenEpoch(t *testing.T) {
+	chain := nodetest.StartChain(t)
+	restoredURL := nodetest.ServeAPI(t, api.Options{Replica: restoredReplica{chain.Replica}})
+	claim := chain.ComputeChild(chain.Head)
+	chain.Submit(t, chain.SignSeal(1))
+	request := formatRequest("arbiter_getRoot", "latest", "0x1")
+	require.Equal(t, protocol.ReasonRecovering, getReason(postMessage(t, restoredURL, request)))
+	require.Equal(t, "0x0", postMessage(t, chain.URL, request).Get("result.epoch").String())
+	unsealed := postMessage(t, restoredURL, formatRequest("arbiter_getRoot", "latest", "0x2"))
+	require.Equal(t, "0x0", unsealed.Get("result.epoch").String())
+
+	chain.Submit(t, chain.SignProposal(chain.Prover, claim, 0))
+	chain.Submit(t, chain.SignValidityProof(chain.Prover, claim))
+	require.Equal(t, "0x1", postMessage(t, restoredURL, request).Get("result.epoch").String())
+}
+
 func TestIdleConnectionsDoNotLockOutNewcomer(t *testing.T) {
 	chain, registry := nodetest.StartChain(t), prometheus.NewRegistry()
 	url := nodetest.ServeAPI(t, api.Options{Replica: chain.Replica, MaxConnections: 16, Registerer: registry})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -44,7 +45,7 @@ func getRoot(c *call, params *rootParams) error {
 	if params.Epoch.isLatest {
 		isLocal = params.SeenEpoch != nil && *params.SeenEpoch <= s.getResolvedEpoch() && s.replica.CheckReady() == nil
 	}
-	answer := func() { finishWithRoot(c, params.Epoch) }
+	answer := func() { finishWithRoot(c, params) }
 	if isLocal {
 		c.session.Schedule(c.work, cost.Request, answer)
 	} else {
@@ -53,11 +54,24 @@ func getRoot(c *call, params *rootParams) error {
 	return nil
 }
 
-func finishWithRoot(c *call, selector EpochSelector) {
-	err := c.server.checkCaughtUp()
-	resolvedEpoch := c.server.getResolvedEpoch()
+// checkSeenEpoch refuses a caller that has seen a root which a restore has lost, until its epoch resolves again. In a
+// cluster that was never restored, or beyond the sealed epochs, a higher seenEpoch only asks for a linearizable read.
+func (s *server) checkSeenEpoch(seenEpoch *protocol.Uint64, summary *protocol.Summary) error {
+	if seenEpoch == nil || *seenEpoch <= summary.ResolvedEpoch || *seenEpoch > summary.SealedEpoch ||
+		!s.replica.IsRestored() {
+		return nil
+	}
+	return protocol.Errorf(protocol.ReasonRecovering,
+		"seenEpoch is %d, but this restored cluster has resolved only epoch %d", *seenEpoch, summary.ResolvedEpoch)
+}
+
+func finishWithRoot(c *call, params *rootParams) {
+	selector, err := params.Epoch, c.server.checkCaughtUp()
+	summary, _ := c.server.replica.Watch()
+	resolvedEpoch := summary.ResolvedEpoch
 	if selector.isLatest {
 		selector.epoch = resolvedEpoch
+		err = cmp.Or(err, c.server.checkSeenEpoch(params.SeenEpoch, &summary))
 	}
 	if err != nil || selector.epoch > resolvedEpoch {
 		c.completeCall(nil, err)

@@ -47,6 +47,7 @@ type Replica interface {
 	) ([]protocol.Signature, error)
 	IsCertificateComplete(root protocol.Root) bool
 	GetSigners() []protocol.Address
+	IsRestored() bool
 	CheckReady() error
 	GetStatus() protocol.Status
 }

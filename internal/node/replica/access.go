@@ -19,6 +19,9 @@ func (r *Replica) Watch() (protocol.Summary, <-chan struct{}) {
 	return getTournament(state).summary, replaced
 }
 
+// IsRestored reports whether the state descends from a restore.
+func (r *Replica) IsRestored() bool { return getTournament(r.host.GetState()).isRestored }
+
 // GetStateGeneration returns a number that rises whenever the state is discarded. Whatever was read under an earlier
 // number must not be served again.
 func (r *Replica) GetStateGeneration() uint64 { return r.host.GetStateGeneration() }

@@ -27,6 +27,7 @@ type tournamentState struct {
 	nextDeadlineMs uint64
 	hasDeadline    bool
 	hasGarbage     bool
+	isRestored     bool
 	// Before earliestResolutionMs, only the commands that protocol.CanResolveAtAnyTime accepts resolve an epoch.
 	earliestResolutionMs uint64
 }
@@ -129,7 +130,7 @@ func (m *machine) ApplyMemberChange(before, after *membership.Record, change mem
 func (m *machine) SummarizeState() consensus.Summary {
 	state := &tournamentState{
 		summary: m.tournament.Summary(), hasGarbage: m.tournament.HasGarbage(),
-		earliestResolutionMs: m.tournament.EarliestResolutionMs(),
+		earliestResolutionMs: m.tournament.EarliestResolutionMs(), isRestored: m.tournament.IsRestored(),
 	}
 	state.nextDeadlineMs, state.hasDeadline = m.tournament.NextDeadlineMs()
 	if m.rules.ConfigVersion != state.summary.ConfigVersion {
