@@ -88,9 +88,11 @@ async function proveWithdrawal(receipt) {
  * @param {import("viem/op-stack").Withdrawal} withdrawal
  */
 async function finalizeWithdrawal(receipt, withdrawal) {
+  const readStatus = () => l1.getWithdrawalStatus({ receipt, targetChain });
   // waitToFinalize works too, but adds ten seconds.
   for (let status; status !== "finalized"; await setTimeout(l1.pollingInterval)) {
-    status = await l1.getWithdrawalStatus({ receipt, targetChain });
+    // viem's calls can straddle the block in which a finalizer pays, and it then throws. A second read sees it.
+    status = await readStatus().catch(readStatus);
     if (status === "ready-to-finalize" && !leavesToFinalizer) {
       await recordFee(await l1.finalizeWithdrawal({ targetChain, withdrawal }));
     }

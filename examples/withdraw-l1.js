@@ -17,7 +17,9 @@ const initialBalance = await l1.getBalance(account);
 // With too little gas for the target, anyone can finalize the withdrawal without paying it. Unused gas is free.
 const request = { to: account.address, value: parseEther("0.5"), gas: 2_000_000n };
 const receipt = await l2.waitForTransactionReceipt({ hash: await l2.initiateWithdrawal({ account, request }) });
-const getStatus = () => l1.getWithdrawalStatus({ receipt, targetChain });
+const readStatus = () => l1.getWithdrawalStatus({ receipt, targetChain });
+// viem's calls can straddle the block in which a finalizer pays, and it then throws. A second read sees it.
+const getStatus = () => readStatus().catch(readStatus);
 console.log(`initiated in L2 block ${receipt.blockNumber}: ${await getStatus()}`);
 
 const { game, withdrawal } = await l1.waitToProve({ receipt, targetChain });

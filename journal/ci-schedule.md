@@ -105,3 +105,7 @@ With the fleet, automatic payment and the finalizer there are 237 jobs, whose re
 780 s beside some other work, and failed two jobs, both in every repetition. The source check of a planted defect named a line that had been
 edited, and the installer's test of a second deployment installed the first one again, after its helper had been changed.
 The next one, at 8afacce, passed in 710 s.
+
+With the archive, the timeline and the upgrade tests there are 255 jobs. The first complete run, at db2b5957, took 833 s and failed one.
+viem's `getWithdrawalStatus` reads `finalizedWithdrawals` before it calls `checkWithdrawal`, and throws if a finalizer's block comes between
+the two. Any wallet that polls beside a finalizer can meet that, so both examples now read the status a second time, which must see the payment.
