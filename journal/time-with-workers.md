@@ -61,7 +61,7 @@ One run of 0f85d79: **21.9 s** against a target of 30 s, and 94.9 s at 869c424. 
 were idle for 50%, because their segments had not arrived. The last proof's pass started after 18 s. The workers' busy cores ranged from
 1.5 to 4.9 among the ten that I read, so some stripes arrive much later than others. The worst acknowledgement took 221 ms.
 
-The rows with P = 200 s and with 1,000 real slots have not been run.
+[thousand-slots.md](thousand-slots.md) has the rows with P = 200 s and with 1,000 real slots, and later runs of these.
 
 ## 1,000 worker processes on one machine
 

@@ -171,6 +171,9 @@ func TestBacklogWithFewHoldersWastesLittle(t *testing.T) {
 	t.Parallel()
 	s := newFleet(t, 16, 7)
 	s.LoadTime = 300 * ms
+	for _, w := range s.Workers[:6] {
+		w.Speed = 0.88
+	}
 	for epoch := range protocol.Uint64(8) {
 		for index, position := range rand.New(rand.NewPCG(uint64(epoch), 1)).Perm(16) {
 			holdings, stripe := &s.listKeylessWorkers()[position].Holdings, protocol.Uint64(index%8)
@@ -181,8 +184,8 @@ func TestBacklogWithFewHoldersWastesLittle(t *testing.T) {
 	}
 	s.AdvanceTo(2 * time.Second)
 	jobs := s.submitBacklog(8, 60, fleet.ClassRequired)
-	s.requireDelay(81*time.Second, jobs...) // The work takes 72.2 s.
-	assert.LessOrEqual(t, s.getTotalCPUTime(), time.Duration(len(jobs))*proofCost*102/100)
+	s.requireDelay(88*time.Second, jobs...) // The work takes 75.0 s.
+	assert.LessOrEqual(t, s.getTotalCPUTime(), time.Duration(len(jobs))*proofCost*104/100)
 }
 
 // The jobs of one epoch arrive first, and are split finely. Older and later ones follow while those leaves run.
