@@ -6,6 +6,8 @@ After the loss of most disks, the operator had only the last backup that somebod
 from the bridges' records, the operator's record, signed files and L1, and whatever none of them had was lost. The target: an
 archive at most 1 s behind, also across leader changes, whose outage costs settlement nothing.
 
+[An independent review](archive-review.md) has since changed the writer and the reader.
+
 All figures are from four cores of a shared machine, with every process, the load and the store on them, and files in memory.
 
 ## Who writes

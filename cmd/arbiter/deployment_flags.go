@@ -1,6 +1,9 @@
 package main
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/node/archive"
@@ -77,7 +80,14 @@ func newDeploymentFlags(options *deployment.Options) []cli.Flag {
 		newUintFlag("seed", "`SEED` of the generated traffic; keys are always random", &rollup.Chain.Seed),
 		&cli.StringFlag{
 			Name: "archive-url", Usage: "file:// or s3:// `URL` to which the voters copy their log continuously",
-			Destination: &options.Node.ArchiveURL, Validator: archive.CheckURL,
+			Destination: &options.Node.ArchiveURL,
+			// The error of a Validator quotes the value, which can have a secret.
+			Action: func(_ context.Context, _ *cli.Command, text string) error {
+				if err := archive.CheckURL(text); err != nil {
+					return fmt.Errorf("--archive-url: %w", err)
+				}
+				return nil
+			},
 		},
 		cliutil.NewTextFlag("hold",
 			"`DURATION` for which the bridge holds a withdrawal after its root", &options.Bridge.Hold),

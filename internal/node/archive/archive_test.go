@@ -110,11 +110,7 @@ func (c *testCluster) startVoter(rank int, snapshotInterval time.Duration) (writ
 		URL: "file://" + c.directory, GenesisHash: testGenesisHash, SnapshotInterval: snapshotInterval,
 		Logger: slog.New(slog.DiscardHandler),
 		GetView: func() (View, bool) {
-			return View{
-				ClusterID: c.machine.clusterID, Position: c.getPosition(), Rank: rank, Log: c.log,
-				ExportBackup:         c.exportBackup,
-				ListReplacedClusters: func() ([]protocol.Hash, error) { return c.replacedIDs, nil },
-			}, !hasCrashed.Load()
+			return c.getView(rank), !hasCrashed.Load()
 		},
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())

@@ -8,8 +8,8 @@
 //
 // Every voter runs a Writer, and the writers need no lock. Each writes only entries that it has applied, which are
 // equal on all voters, so a segment that is written twice does no harm. head is written after the objects that it
-// covers. A late write can move it back, which only makes a writer repeat some entries.
+// covers. Nothing waits for that write, and a late one can move head back, so a writer also knows its own segments.
 //
 // A Writer reads the Raft log and keeps no queue. If the log has been compacted during an outage of the store, the
-// archive continues from a new snapshot.
+// archive continues from a new snapshot. So it does if the store has lost a segment.
 package archive

@@ -114,13 +114,14 @@ func (s store) selectCluster(genesisHash, clusterID protocol.Hash) clusterStore 
 
 // readHead returns the zero value if there is none.
 func (s clusterStore) readHead(ctx context.Context) (head, error) {
-	encoded, err := s.bucket.ReadAll(ctx, s.prefix+headKey)
+	content, err := s.openObject(ctx, headKey)
 	if gcerrors.Code(err) == gcerrors.NotFound {
 		return head{}, nil
 	} else if err != nil {
 		return head{}, fmt.Errorf("read %s: %w", headKey, err)
 	}
-	decoded, err := decodeHead(bytes.NewReader(encoded), s.clusterID)
+	defer content.Close()
+	decoded, err := decodeHead(content, s.clusterID)
 	if err != nil {
 		return head{}, fmt.Errorf("read %s: %w", headKey, err)
 	}

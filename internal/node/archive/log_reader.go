@@ -116,7 +116,7 @@ func (r *logReader) applySegments(ctx context.Context) error {
 }
 
 func (s *segment) download(ctx context.Context, cluster clusterStore) error {
-	content, err := cluster.bucket.NewReader(ctx, cluster.prefix+s.key, nil)
+	content, err := cluster.openObject(ctx, s.key)
 	if err != nil {
 		return err
 	}

@@ -3,12 +3,10 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
+	"sync"
 	"time"
 
-	"arbiter/internal/node/storage/record"
 	"arbiter/internal/platform/service"
-	"arbiter/protocol"
 )
 
 const (
@@ -21,6 +19,9 @@ const (
 	// is the limit, a second copy would only slow that writer.
 	backlogDelay  = 3 * time.Second
 	retryInterval = 250 * time.Millisecond
+	// A leader reports a rollback once the archive has been ahead of it for rollbackDelay. A deposed leader is behind
+	// too, until it steps down.
+	rollbackDelay = 10 * time.Second
 	// maxSegmentSize can be exceeded by a segment of one entry.
 	maxSegmentSize = 16 << 20
 	// requestTimeout applies to a request without data. Each minUploadRate bytes add a second.
@@ -38,30 +39,79 @@ func getUploadTimeout(size int64) time.Duration {
 type logWriter struct {
 	*Writer
 	root store
-	// written is the head of writtenClusterID that the previous pass wrote as the leader, or zero.
-	written          head
-	writtenClusterID protocol.Hash
+	// heads holds the newest head that is still to be written.
+	heads chan headUpdate
+	own   ownSegments
+	// behindSince is zero unless the last pass has returned errRolledBack.
+	behindSince time.Time
 	// seenIndex is that of the last known head. seenAt is when it was first read, or zero if this voter wrote it.
 	seenIndex uint64
 	seenAt    time.Time
 }
 
+type headUpdate struct {
+	cluster clusterStore
+	head    head
+}
+
 func (w *logWriter) run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { w.writeHeads(context.WithoutCancel(ctx)) })
+	defer group.Wait()
+	defer close(w.heads)
 	failures := failureLog{writer: w.Writer, task: "archive the log"}
 	for service.Sleep(ctx, pollInterval) {
 		view, exists := w.options.GetView()
 		if !exists || w.lag.getAge() < getDelay(view) {
 			continue
 		}
-		if failures.recordResult(w.extendArchive(ctx, view, getDelay(view))) || w.isSnapshotNeeded.Load() {
+		err := w.extendArchive(ctx, view, getDelay(view))
+		hasFailed := w.isRollbackUnconfirmed(err) || failures.recordResult(err)
+		if hasFailed || (w.isSnapshotNeeded.Load() && !w.hasUploadBacklog()) {
 			service.Sleep(ctx, retryInterval)
 		}
 	}
 	if view, exists := w.options.GetView(); exists {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ShutdownTimeout)
 		defer cancel()
-		failures.recordResult(w.extendArchive(ctx, view, 0))
+		if err := w.extendArchive(ctx, view, 0); !w.isRollbackUnconfirmed(err) {
+			failures.recordResult(err)
+		}
 	}
+}
+
+// hasUploadBacklog reports whether the next segment after an unfinished snapshot is due at once.
+func (w *logWriter) hasUploadBacklog() bool {
+	return w.uploadedSnapshot.Load() != nil && w.own.last.HasBacklog
+}
+
+func (w *logWriter) isRollbackUnconfirmed(err error) bool {
+	if !errors.Is(err, errRolledBack) {
+		w.behindSince = time.Time{}
+		return false
+	}
+	if w.behindSince.IsZero() {
+		w.behindSince = time.Now()
+	}
+	return time.Since(w.behindSince) < rollbackDelay
+}
+
+// writeHeads runs beside the segments, because a store can make the writers of one key wait for each other.
+func (w *logWriter) writeHeads(ctx context.Context) {
+	failures := failureLog{writer: w.Writer, task: "update the archive's head"}
+	for update := range w.heads {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		failures.recordResult(update.cluster.putSegment(ctx, headKey, update.head, nil))
+		cancel()
+	}
+}
+
+func (w *logWriter) queueHead(cluster clusterStore, next head) {
+	select {
+	case <-w.heads:
+	default:
+	}
+	w.heads <- headUpdate{cluster, next}
 }
 
 func getDelay(view View) time.Duration {
@@ -74,39 +124,54 @@ func getDelay(view View) time.Duration {
 // extendArchive writes at most one segment, unless the archive has every entry that is older than delay.
 func (w *logWriter) extendArchive(ctx context.Context, view View, delay time.Duration) error {
 	cluster := w.root.selectCluster(w.options.GenesisHash, view.ClusterID)
-	current := w.written
-	w.written = head{}
-	if view.Rank != 0 || current.Last.Index == 0 || w.writtenClusterID != view.ClusterID {
-		var err error
-		if current, err = w.findHead(ctx, cluster, view); err != nil || w.isSnapshotNeeded.Load() {
-			return err
-		}
-		w.recordHead(current, view)
-		if current.Last.Index != w.seenIndex {
-			w.seenIndex, w.seenAt = current.Last.Index, time.Now()
-		}
-		if w.lag.getAge() < delay {
-			return nil
-		}
-		if delay == followerDelay && current.HasBacklog && time.Since(w.seenAt) < backlogDelay {
-			service.Sleep(ctx, retryInterval)
-			return nil
-		}
+	if w.own.clusterID != view.ClusterID {
+		w.own = ownSegments{clusterID: view.ClusterID}
 	}
-	if current.Last.Index >= view.Position.Index {
-		w.recordHead(current, view)
-		return nil
-	}
-	next, err := writeSegment(ctx, cluster, view, current)
+	current, isStored, err := w.findEnd(ctx, cluster, view)
 	if err != nil {
 		return err
 	}
-	w.recordHead(next, view)
-	w.seenIndex, w.seenAt = next.Last.Index, time.Time{}
-	if view.Rank == 0 {
-		w.written, w.writtenClusterID = next, view.ClusterID
+	if w.isSnapshotNeeded.Load() {
+		return w.extendUploadedSnapshot(ctx, cluster, view)
 	}
+	w.recordHead(current, view)
+	if current.Last.Index != w.seenIndex {
+		w.seenIndex, w.seenAt = current.Last.Index, time.Now()
+	}
+	switch {
+	case w.lag.getAge() < delay, current.Last.Index >= view.Position.Index:
+		if !isStored && current.Last.Index <= view.Position.Index {
+			w.queueHead(cluster, current)
+		}
+		return nil
+	case delay == followerDelay && current.HasBacklog && time.Since(w.seenAt) < backlogDelay:
+		service.Sleep(ctx, retryInterval)
+		return nil
+	}
+	if err := w.writeSegment(ctx, cluster, view, current); err != nil {
+		return err
+	}
+	w.own.base = entryID{}
+	w.queueHead(cluster, w.own.last)
+	w.recordHead(w.own.last, view)
+	w.seenIndex, w.seenAt = w.own.last.Last.Index, time.Time{}
 	return nil
+}
+
+// extendUploadedSnapshot writes a segment after the snapshot that this voter is uploading. Afterwards the log could be
+// compacted faster than it is copied, and each snapshot would need the next.
+func (w *logWriter) extendUploadedSnapshot(ctx context.Context, cluster clusterStore, view View) error {
+	snapshot := w.uploadedSnapshot.Load()
+	if snapshot == nil || snapshot.clusterID != view.ClusterID {
+		return nil
+	}
+	if w.own.base != snapshot.last {
+		w.own.base, w.own.last, w.own.lastKey = snapshot.last, head{Last: snapshot.last, LogSize: w.logSize.Load()}, ""
+	}
+	if w.own.last.Last.Index >= view.Position.Index {
+		return nil
+	}
+	return w.writeSegment(ctx, cluster, view, w.own.last)
 }
 
 // recordHead confirms no entry that the voter has yet to apply, because it has not compared that one.
@@ -115,62 +180,10 @@ func (w *logWriter) recordHead(current head, view View) {
 	w.logSize.Store(current.LogSize)
 }
 
-// findHead returns a head that the voter's log continues, or one that is ahead of its state. If there is none, it
-// sets isSnapshotNeeded.
-func (w *logWriter) findHead(ctx context.Context, cluster clusterStore, view View) (head, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	current, err := cluster.readHead(ctx)
-	if err != nil && !errors.Is(err, record.ErrDamaged) {
-		return head{}, err
-	}
-	if lastIndex, _ := view.Log.LastIndex(); view.Rank == 0 && current.Last.Index > lastIndex {
-		return head{}, fmt.Errorf("the archive ends at entry %d, but the leader's log ends at entry %d: "+
-			"the cluster may have been rolled back", current.Last.Index, lastIndex)
-	}
-	own, isInLog := findEntry(view.Log, current.Last.Index)
-	if current.Last.Index > view.Position.Index || (isInLog && !own.conflictsWith(current.Last)) {
-		w.isSnapshotNeeded.Store(false)
-		return current, nil
-	}
-	if isInLog && !w.isSnapshotNeeded.Load() {
-		w.failureCount.Add(1)
-		w.options.Logger.Error("the archive has another history, and continues from a new snapshot",
-			"index", current.Last.Index)
-	}
-	snapshots, _, err := cluster.listDirectory(ctx, snapshotDirectory)
-	if err != nil {
-		return head{}, err
-	}
-	if len(snapshots) > 0 {
-		newest := snapshots[len(snapshots)-1]
-		own, isInLog := findEntry(view.Log, newest.lastIndex)
-		if newest.lastIndex >= current.Last.Index && isInLog && own.Term == newest.term {
-			w.isSnapshotNeeded.Store(false)
-			current.Last, current.HasBacklog = own, false
-			return current, cluster.putSegment(ctx, headKey, current, nil)
-		}
-	}
-	w.isSnapshotNeeded.Store(true)
-	return head{}, nil
-}
-
-// findEntry reports whether log has the entries after index.
-func findEntry(log Log, index uint64) (id entryID, exists bool) {
-	term, err := log.Term(index)
-	if err != nil || index == 0 {
-		return entryID{}, false
-	}
-	if entries, err := log.Entries(index, index+1, 0); err == nil {
-		return identifyEntry(entries[0]), true
-	}
-	return entryID{Index: index, Term: term}, true
-}
-
-func writeSegment(ctx context.Context, cluster clusterStore, view View, previous head) (head, error) {
+func (w *logWriter) writeSegment(ctx context.Context, cluster clusterStore, view View, previous head) error {
 	entries, err := view.Log.Entries(previous.Last.Index+1, view.Position.Index+1, maxSegmentSize)
 	if err != nil {
-		return head{}, err
+		return err
 	}
 	next := head{Last: identifyEntry(entries[len(entries)-1]), LogSize: previous.LogSize}
 	for _, entry := range entries {
@@ -184,8 +197,10 @@ func writeSegment(ctx context.Context, cluster clusterStore, view View, previous
 	}
 	ctx, cancel := context.WithTimeout(ctx, getUploadTimeout(next.LogSize-previous.LogSize))
 	defer cancel()
-	if err := cluster.putSegment(ctx, formatSegmentKey(previous.Last.Index+1, next.Last), header, entries); err != nil {
-		return head{}, err
+	key := formatSegmentKey(previous.Last.Index+1, next.Last)
+	if err := cluster.putSegment(ctx, key, header, entries); err != nil {
+		return err
 	}
-	return next, cluster.putSegment(ctx, headKey, next, nil)
+	w.own.last, w.own.lastKey = next, key
+	return nil
 }

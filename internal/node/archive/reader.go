@@ -35,11 +35,14 @@ type Report struct {
 	LastWrittenAt time.Time `json:"lastWrittenAt"`
 	// OmittedEntryCount entries follow ReadOptions.UntilIndex in the archive.
 	OmittedEntryCount uint64 `json:"omittedEntryCount,omitzero"`
-	// DamagedObjects were skipped, because others have their content.
+	// DamagedObjects were skipped, because others have their content. A missing head is among them.
 	DamagedObjects []string `json:"damagedObjects,omitempty"`
 	// Certificate is the last one that a segment has, unverified, or zero.
 	Certificate protocol.Root `json:"-"`
 }
+
+// IsEndConfirmed reports whether the loss of the last segments would have been an error.
+func (r *Report) IsEndConfirmed() bool { return !slices.Contains(r.DamagedObjects, headKey) }
 
 // LoadSnapshotFunc replaces the caller's state with a snapshot, and returns the machine that continues it.
 type LoadSnapshotFunc func(backup io.Reader) (Machine, error)
@@ -66,7 +69,7 @@ func Read(ctx context.Context, options ReadOptions, load LoadSnapshotFunc) (repo
 	}
 	// head is read first, so that the listings have everything that it covers.
 	current, err := r.cluster.readHead(ctx)
-	if errors.Is(err, record.ErrDamaged) {
+	if errors.Is(err, record.ErrDamaged) || (err == nil && current.Last.Index == 0) {
 		r.report.DamagedObjects = append(r.report.DamagedObjects, headKey)
 	} else if err != nil {
 		return report, err
@@ -104,7 +107,7 @@ func (r *logReader) loadSnapshot(ctx context.Context, load LoadSnapshotFunc) err
 }
 
 func (r *logReader) readSnapshot(ctx context.Context, snapshot object, load LoadSnapshotFunc) error {
-	content, err := r.cluster.bucket.NewReader(ctx, r.cluster.prefix+snapshot.key, nil)
+	content, err := r.cluster.openObject(ctx, snapshot.key)
 	if err == nil {
 		defer content.Close()
 		r.machine, err = load(content)
@@ -142,7 +145,10 @@ func selectClusterID(ctx context.Context, root store, genesisHash protocol.Hash)
 	var descriptions strings.Builder
 	var latest head
 	for _, id := range clusterIDs {
-		last, _ := root.selectCluster(genesisHash, id).readHead(ctx) // A cluster without a head shows entry 0.
+		last, err := root.selectCluster(genesisHash, id).readHead(ctx) // A cluster without a head shows entry 0.
+		if err != nil && !errors.Is(err, record.ErrDamaged) {
+			return protocol.Hash{}, err
+		}
 		if last.WrittenAt.After(latest.WrittenAt) {
 			latest = last
 		}

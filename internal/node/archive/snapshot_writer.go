@@ -15,11 +15,14 @@ import (
 
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/service"
+	"arbiter/protocol"
 )
 
 const (
 	// snapshotCheckInterval is the time between two listings of the snapshots while the log continues the archive.
 	snapshotCheckInterval = 10 * time.Second
+	// logCheckInterval is the time between two searches for a gap on the leader. Each rank adds it once more.
+	logCheckInterval = time.Minute
 	// A snapshot is also due once the log after the newest is larger than it and than minLogSize. That bounds the
 	// replay of a restore.
 	minLogSize = 256 << 20
@@ -39,6 +42,11 @@ const (
 
 var errSlowUpload = fmt.Errorf("the store accepts less than %d bytes a second", minUploadRate)
 
+type snapshotID struct {
+	clusterID protocol.Hash
+	last      entryID
+}
+
 // snapshotWriter is the goroutine that writes snapshots, and prunes the archive after each.
 type snapshotWriter struct {
 	*Writer
@@ -48,6 +56,9 @@ type snapshotWriter struct {
 	baseLogSize int64
 	// dueSince is zero while no snapshot is due. writtenAt is the time of this writer's last one.
 	dueSince, writtenAt time.Time
+	// gapAfterKey is the last snapshot after which the log had a gap. logCheckedAt is the time of the last search.
+	gapAfterKey  string
+	logCheckedAt time.Time
 }
 
 func (w *snapshotWriter) run(ctx context.Context) {
@@ -75,12 +86,13 @@ func (w *snapshotWriter) run(ctx context.Context) {
 
 func (w *snapshotWriter) updateSnapshots(ctx context.Context, view View) error {
 	cluster := w.root.selectCluster(w.options.GenesisHash, view.ClusterID)
+	archivedIndex := w.GetArchivedIndex() // The listings that follow cover it.
 	if err := w.findNewest(ctx, cluster); err != nil {
 		return err
 	}
 	if !w.isDue(view) {
 		w.dueSince = time.Time{}
-		return nil
+		return w.checkLog(ctx, cluster, view, archivedIndex)
 	}
 	if w.dueSince.IsZero() {
 		w.dueSince = time.Now()
@@ -92,7 +104,7 @@ func (w *snapshotWriter) updateSnapshots(ctx context.Context, view View) error {
 	if err := writeReplacedClusters(ctx, cluster, view); err != nil {
 		return err
 	}
-	if err := writeSnapshot(ctx, cluster, view); err != nil {
+	if err := w.writeSnapshot(ctx, cluster, view); err != nil {
 		return err
 	}
 	w.writtenAt = time.Now()
@@ -120,8 +132,31 @@ func (w *snapshotWriter) findNewest(ctx context.Context, cluster clusterStore) e
 	return nil
 }
 
+// checkLog makes a snapshot due if the store has lost a segment that a restore needs.
+func (w *snapshotWriter) checkLog(ctx context.Context, cluster clusterStore, view View, archivedIndex uint64) error {
+	if time.Since(w.logCheckedAt) < time.Duration(1+view.Rank)*logCheckInterval {
+		return nil
+	}
+	w.logCheckedAt = time.Now()
+	segments, _, err := cluster.listDirectory(ctx, logDirectory)
+	if err != nil {
+		return err
+	}
+	lastIndex := w.newest.lastIndex
+	for _, listed := range segments {
+		if listed.firstIndex <= lastIndex+1 {
+			lastIndex = max(lastIndex, listed.lastIndex)
+		}
+	}
+	if lastIndex >= archivedIndex {
+		return nil
+	}
+	w.gapAfterKey = w.newest.key
+	return fmt.Errorf("%w: the store has lost entry %d, so a new snapshot is due", ErrGap, lastIndex+1)
+}
+
 func (w *snapshotWriter) isDue(view View) bool {
-	if w.newest.key == "" || w.isSnapshotNeeded.Load() {
+	if w.newest.key == "" || w.newest.key == w.gapAfterKey || w.isSnapshotNeeded.Load() {
 		return true
 	}
 	// writtenAt limits the effect of a store whose clock is behind.
@@ -142,7 +177,7 @@ func writeReplacedClusters(ctx context.Context, cluster clusterStore, view View)
 
 // writeSnapshot streams the state. An export keeps the voter from compacting its log, so it ends once the upload is too
 // slow, even if that is blocked in a system call.
-func writeSnapshot(ctx context.Context, cluster clusterStore, view View) error {
+func (w *snapshotWriter) writeSnapshot(ctx context.Context, cluster clusterStore, view View) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	reader, writer := io.Pipe()
@@ -155,8 +190,10 @@ func writeSnapshot(ctx context.Context, cluster clusterStore, view View) error {
 	var header bytes.Buffer
 	snapshot, err := storage.ReadSnapshotHeader(io.TeeReader(reader, &header))
 	if err == nil {
-		key := formatSnapshotKey(snapshot.Position.Index, snapshot.Position.Term)
-		err = cluster.putObject(ctx, key, io.MultiReader(&header, reader))
+		last := entryID{Index: snapshot.Position.Index, Term: snapshot.Position.Term}
+		w.uploadedSnapshot.Store(&snapshotID{view.ClusterID, last})
+		defer w.uploadedSnapshot.Store(nil)
+		err = cluster.putObject(ctx, formatSnapshotKey(last.Index, last.Term), io.MultiReader(&header, reader))
 	}
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -1,14 +1,17 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
+	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
@@ -19,37 +22,17 @@ import (
 
 const (
 	s3PageSize = 1000
-	// directoryPageSize is large because a directory is read again for each page.
-	directoryPageSize = 1 << 20
+	// defaultStallTimeout ends a read or a listing that makes no progress.
+	defaultStallTimeout = 30 * time.Second
 )
-
-// IsURL reports whether source names an archive, and not a path.
-func IsURL(source string) bool { return strings.Contains(source, "://") }
-
-// CheckURL returns an error unless text is file:///PATH or s3://BUCKET[/PREFIX][?OPTIONS].
-func CheckURL(text string) error {
-	_, err := parseURL(text)
-	return err
-}
-
-func parseURL(text string) (*url.URL, error) {
-	parsed, err := url.Parse(text)
-	switch {
-	case err != nil:
-	case parsed.User != nil:
-		return nil, errors.New("the URL has credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead")
-	case parsed.Scheme == "s3" && parsed.Host != "",
-		parsed.Scheme == "file" && parsed.Host == "" && parsed.Path != "" && parsed.RawQuery == "":
-		return parsed, nil
-	}
-	return nil, errors.New("expected file:///ABSOLUTE_PATH or s3://BUCKET/PREFIX?OPTIONS")
-}
 
 // store is the objects under one prefix. It is safe for concurrent use.
 type store struct {
-	bucket   *blob.Bucket
-	prefix   string
-	pageSize int
+	bucket *blob.Bucket
+	prefix string
+	// rootDirectory is empty for an object store.
+	rootDirectory string
+	stallTimeout  time.Duration
 }
 
 // openStore sends no request. A missing directory is an error unless createsDirectory is set.
@@ -62,15 +45,16 @@ func openStore(ctx context.Context, text string, createsDirectory bool) (store, 
 		bucket, err := fileblob.OpenBucket(parsed.Path, &fileblob.Options{
 			CreateDir: createsDirectory, NoTempDir: true, Metadata: fileblob.MetadataDontWrite,
 		})
-		return store{bucket: bucket, pageSize: directoryPageSize}, err
+		return store{bucket: bucket, rootDirectory: parsed.Path, stallTimeout: defaultStallTimeout}, err
 	}
 	// Each record has its own checksum, and the SDK would print a line for each response that lacks one.
 	query := parsed.Query()
 	query.Set("response_checksum_validation", "when_required")
 	parsed.RawQuery = query.Encode()
 	bucket, err := blob.OpenBucket(ctx, parsed.String())
-	opened := store{bucket: bucket, pageSize: s3PageSize}
-	if prefix := strings.Trim(parsed.Path, "/"); prefix != "" {
+	opened := store{bucket: bucket, stallTimeout: defaultStallTimeout}
+	// Some stores normalize the key of a write, but not the prefix of a listing.
+	if prefix := strings.Trim(path.Clean("/"+parsed.Path), "/"); prefix != "" {
 		opened = opened.selectDirectory(prefix)
 	}
 	return opened, err
@@ -114,16 +98,40 @@ func (s store) putObject(ctx context.Context, key string, content io.Reader) err
 
 // listObjects returns the objects and directories directly under the prefix, with keys relative to it.
 func (s store) listObjects(ctx context.Context) (objects []*blob.ListObject, err error) {
+	if s.rootDirectory != "" {
+		return listFiles(filepath.Join(s.rootDirectory, s.prefix))
+	}
 	options := &blob.ListOptions{Prefix: s.prefix, Delimiter: "/"}
 	for token := blob.FirstPageToken; len(token) > 0; {
 		var page []*blob.ListObject
-		if page, token, err = s.bucket.ListPage(ctx, token, s.pageSize, options); err != nil {
-			return nil, fmt.Errorf("list %s: %w", s.prefix, err)
+		ctx, cancel := context.WithTimeoutCause(ctx, s.stallTimeout, s.newStallError())
+		page, token, err = s.bucket.ListPage(ctx, token, s3PageSize, options)
+		cause := context.Cause(ctx)
+		cancel()
+		if err != nil {
+			return nil, fmt.Errorf("list %s: %w", s.prefix, cmp.Or(cause, err))
 		}
 		for _, object := range page {
 			object.Key = strings.TrimSuffix(strings.TrimPrefix(object.Key, s.prefix), "/")
 		}
 		objects = append(objects, page...)
+	}
+	return objects, nil
+}
+
+// listFiles replaces the driver's listing, which omits a directory that it can't read, and fails if an upload ends
+// meanwhile.
+func listFiles(directory string) (objects []*blob.ListObject, err error) {
+	files, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			objects = append(objects, &blob.ListObject{Key: file.Name(), Size: info.Size(), ModTime: info.ModTime()})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	return objects, nil
 }

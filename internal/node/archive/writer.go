@@ -61,6 +61,8 @@ type Writer struct {
 	lag     lagTracker
 	// isSnapshotNeeded is set while this voter's log does not continue the archive.
 	isSnapshotNeeded atomic.Bool
+	// uploadedSnapshot is nil unless this voter is uploading one.
+	uploadedSnapshot atomic.Pointer[snapshotID]
 	// logSize is that of the last known head.
 	logSize atomic.Int64
 	// snapshotTime is when the newest snapshot was written, or the start of the process until one is known.
@@ -112,7 +114,7 @@ func (w *Writer) Run(ctx context.Context) {
 			return
 		}
 	}
-	group.Go(func() { (&logWriter{Writer: w, root: root}).run(ctx) })
+	group.Go(func() { (&logWriter{Writer: w, root: root, heads: make(chan headUpdate, 1)}).run(ctx) })
 	group.Go(func() { (&snapshotWriter{Writer: w, root: root}).run(ctx) })
 	group.Wait()
 	_ = root.bucket.Close() // Every write has ended.

@@ -92,6 +92,11 @@ func Restore(ctx context.Context, options RestoreOptions) (report RestoreReport,
 	if _, err := os.Lstat(options.OutputPath); err == nil {
 		return RestoreReport{}, fmt.Errorf("output directory %s: %w", options.OutputPath, fs.ErrExist)
 	}
+	if archive.IsURL(options.SourcePath) {
+		if err := archive.CheckURL(options.SourcePath); err != nil {
+			return RestoreReport{}, fmt.Errorf("--source: %w", err)
+		}
+	}
 	state, err := createScratchStore(filepath.Dir(filepath.Clean(options.OutputPath)))
 	if err != nil {
 		return RestoreReport{}, fmt.Errorf("create the output directory %s: %w", options.OutputPath, err)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -59,6 +60,10 @@ func loadSource(ctx context.Context, options *RestoreOptions, state *scratchStor
 		return nil, err
 	}
 	if info.IsDir() {
+		if _, err := os.Stat(filepath.Join(options.SourcePath, s.domain.GenesisHash.Hex())); err == nil {
+			path, _ := filepath.Abs(options.SourcePath) // It only completes the message.
+			return nil, fmt.Errorf("it is an archive: pass it as file://%s", path)
+		}
 		s.confirmedRoots = listConfirmedRoots(options)
 		s.certificate = certify.ReadLastCertificate(options.SourcePath)
 		return s, s.loadDirectory(options.SourcePath, options.CommittedOnly)

@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/node/archive"
 	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/governance"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -70,7 +71,7 @@ func (s *source) verifyCertificate(certificate, resolved protocol.Root, signers 
 }
 
 // verifyGovernance checks that the governors in force have signed each action, and that the actions yield the state's
-// parameters.
+// rules.
 func (s *source) verifyGovernance() error {
 	history := appendRemainingItems(nil, tournament.NewArchive(s.domain, s.state).GetGovernance)
 	machine := tournament.Open(s.domain, s.state)
@@ -78,8 +79,27 @@ func (s *source) verifyGovernance() error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrForgedGovernance, err)
 	}
-	if parameters := machine.GetRules().Parameters; rules.Parameters.Hash() != parameters.Hash() {
-		return fmt.Errorf("%w: its parameters do not follow from its %d actions", ErrForgedGovernance, len(history))
+	if field := s.findRuleDifference(rules, machine.GetRules()); field != "" {
+		return fmt.Errorf("%w: its %s do not follow from its %d actions", ErrForgedGovernance, field, len(history))
 	}
 	return nil
+}
+
+// findRuleDifference returns "" if stored has all that the replayed actions yield. An operator can revoke further
+// certificates without an action.
+func (s *source) findRuleDifference(replayed, stored protocol.Rules) string {
+	isSameAction := func(a, b protocol.GovernanceRecord) bool {
+		return s.domain.HashGovernance(&a.Governance) == s.domain.HashGovernance(&b.Governance)
+	}
+	switch {
+	case replayed.GovernanceCount != stored.GovernanceCount, replayed.Parameters.Hash() != stored.Parameters.Hash():
+		return "parameters"
+	case !slices.EqualFunc(replayed.PendingChanges, stored.PendingChanges, isSameAction):
+		return "pending changes"
+	case !slices.Equal(replayed.RevokedKeys, stored.RevokedKeys):
+		return "revoked keys"
+	case len(governance.Subtract(replayed.RevokedCertificates, stored.RevokedCertificates)) > 0:
+		return "revoked certificates"
+	}
+	return ""
 }

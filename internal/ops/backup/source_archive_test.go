@@ -3,7 +3,6 @@ package backup_test
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -128,14 +127,6 @@ func TestRestoreRefusesAForgedArchive(t *testing.T) {
 	h.stop()
 
 	lastRoot := recorded.Roots[len(recorded.Roots)-1]
-	replaceInTable := func(table byte, old []byte) func([]byte) []byte {
-		return func(payload []byte) []byte {
-			if _, size := binary.Uvarint(payload); len(payload) == 0 || payload[size] != table {
-				return payload
-			}
-			return bytes.ReplaceAll(payload, old, bytes.Repeat([]byte{1}, len(old)))
-		}
-	}
 	signAsThief := func(payload []byte) []byte {
 		var certificate protocol.Root
 		if json.Unmarshal(payload, &certificate) != nil {
@@ -155,19 +146,29 @@ func TestRestoreRefusesAForgedArchive(t *testing.T) {
 		"action":      {replaceInTable('G', recorded.Governance[0].Revoke.Keys[0][:]), backup.ErrForgedGovernance},
 		"parameters":  {replaceInTable('R', d.Domain.Executors[0][:]), backup.ErrForgedGovernance},
 	} {
-		directory := t.TempDir()
-		require.NoError(t, os.CopyFS(directory, os.DirFS(f.getPath("archive"))))
-		editSnapshot(t, directory, test.edit)
-		// The segments have state hashes and certificates, which a forger would replace too.
-		for _, pattern := range []string{"log", "head"} {
-			paths, _ := filepath.Glob(filepath.Join(directory, "*", "*", pattern))
-			for _, path := range paths {
-				require.NoError(t, os.RemoveAll(path))
-			}
-		}
-		_, err := runRestore(t, backup.RestoreOptions{Domain: d.Domain, SourcePath: "file://" + directory})
+		_, err := restoreEditedArchive(t, d.Domain, f.getPath("archive"), test.edit)
 		require.ErrorIs(t, err, test.expected, name)
 	}
+}
+
+func TestRestoreQuotesNoSecretOfItsSource(t *testing.T) {
+	_, options := newGenesisOptions(t)
+	for _, options.SourcePath = range []string{
+		"s3://key:hunter2@bucket", "s3://bucket?secret_access_key=hunter2", "ftp://key:hunter2@host",
+	} {
+		_, err := runRestore(t, options)
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), "hunter2")
+	}
+}
+
+func TestRestoreNamesTheURLOfAnArchiveThatIsGivenAsAPath(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	options.SourcePath = t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(options.SourcePath, d.Domain.GenesisHash.Hex()), 0o700))
+	_, err := runRestore(t, options)
+	require.ErrorContains(t, err, "file://"+options.SourcePath)
+	require.NoFileExists(t, filepath.Join(options.SourcePath, "LOCK"))
 }
 
 func TestStreamedBackupRestores(t *testing.T) {
