@@ -45,7 +45,7 @@ type elector struct {
 	canYield bool
 	// voteDueAt is the time by which a request for a vote should follow the last granted pre-vote.
 	voteDueAt time.Duration
-	// hasDefeatedCandidate is set for one iteration if this replica refuses a candidate that needs its vote.
+	// hasDefeatedCandidate is set for one iteration if this replica refuses a pre-vote that needs its grant.
 	hasDefeatedCandidate bool
 	// voteEndsAt is when the current term's vote has failed, apart from the time that the disks take. It can be 0.
 	voteEndsAt time.Duration

@@ -22,9 +22,10 @@ func (e *elector) observeCampaign(message *raftpb.Message) {
 	}
 	switch {
 	case node.raw.BasicStatus().Lead != raft.None:
+	case kind == raftpb.MsgVote: // The candidate has won a pre-vote, so it can win without this replica.
 	case e.compareLog(message) > 0:
 		e.hasDefeatedCandidate = len(e.listElectors()) == node.getApplied().Members.GetMajority()
-	case kind == raftpb.MsgPreVote:
+	default:
 		e.yieldCampaign()
 	}
 }

@@ -74,7 +74,7 @@ func newLoop(n *Incarnation) (*loop, error) {
 	}
 	l.slowLeader = &slowLeaderDetector{
 		node: node, prober: &prober{node: node}, elector: l.elector, pending: n.pending, peers: d.peers,
-		metrics: d.metrics, logger: d.options.Logger, checkServing: n.checkServing,
+		metrics: d.metrics, logger: d.options.Logger, checkServing: n.checkServing, barriers: n.barriers,
 		tickedAt: node.now, complaints: map[uint64]complaint{},
 	}
 	l.forks = &forkFilter{

@@ -55,20 +55,21 @@ type dismissal struct {
 // complaint is one voter's proposal of a dismissal.
 type complaint struct {
 	dismissal
-	arrivedAt time.Duration
+	expiresAt time.Duration
 }
 
 type latencySample struct{ at, latency time.Duration }
 
 // slowLeaderDetector is the part of the Raft loop that replaces a slow leader.
 type slowLeaderDetector struct {
-	node    *raftNode
-	prober  *prober
-	elector *elector
-	pending *pendingEntries
-	peers   *peers.Set
-	metrics *Metrics
-	logger  *slog.Logger
+	node     *raftNode
+	prober   *prober
+	elector  *elector
+	pending  *pendingEntries
+	barriers *barriers
+	peers    *peers.Set
+	metrics  *Metrics
+	logger   *slog.Logger
 	// checkServing is Incarnation.checkServing.
 	checkServing func() error
 
@@ -79,6 +80,8 @@ type slowLeaderDetector struct {
 	// delay is the sum for the leader of term. It covers the time up to countedUntil.
 	term                uint64
 	delay, countedUntil time.Duration
+	// leaderlessAt is the last tick at which this replica followed no leader of term.
+	leaderlessAt time.Duration
 	// peakLatency is the highest latency that is part of delay.
 	peakLatency time.Duration
 	// complaints maps a voter's ID to its last complaint about the leader of term.
@@ -106,12 +109,13 @@ func (d *slowLeaderDetector) tick() {
 	reference := d.addReference(max(current, interval-d.elector.getTickInterval()), latency)
 	if status.GetTerm() != d.term || status.Lead == node.id || d.isIgnored(d.term) {
 		d.term, d.delay, d.countedUntil, d.unimprovedAt = status.GetTerm(), 0, node.now, node.now
+		d.leaderlessAt = node.now
 		clear(d.complaints)
 		return
 	}
 	if status.Lead == raft.None {
 		// The sum stays, because a leader whose link has slowed down falls silent, and is then heard again.
-		d.countedUntil, d.unimprovedAt = node.now, node.now
+		d.countedUntil, d.unimprovedAt, d.leaderlessAt = node.now, node.now, node.now
 		return
 	}
 	d.forgetDismissalIfImproved(latency, min(current, d.elector.getRoundTrip()))
@@ -124,6 +128,7 @@ func (d *slowLeaderDetector) tick() {
 		d.delay, d.countedUntil = 0, node.now
 	case !isMuchSlower(latency, reference):
 		d.delay = max(0, d.delay-interval/delayDrainFactor)
+		d.joinComplaints(reference)
 	case d.addDelay(latency):
 		d.complain()
 	}
@@ -158,6 +163,31 @@ func (d *slowLeaderDetector) addDelay(latency time.Duration) bool {
 	return d.delay == timeout || (d.delay >= delayLimit && d.elector.silence.tickCount <= 2*heartbeatTicks)
 }
 
+// joinComplaints completes a majority against a leader that is fast toward this replica, but toward no majority.
+// Its probes show nothing then, but its read requests do.
+func (d *slowLeaderDetector) joinComplaints(reference time.Duration) {
+	node := d.node
+	readLatency := node.now - max(time.Duration(d.barriers.confirmedAt.Load()), d.leaderlessAt) - probeInterval
+	if readLatency < delayLimit || !isMuchSlower(readLatency, reference) {
+		return
+	}
+	delete(d.complaints, node.id)
+	if len(d.listComplaints())+1 >= node.getApplied().Members.GetMajority() {
+		d.peakLatency = readLatency
+		d.complain()
+	}
+}
+
+// listComplaints returns the voters' complaints that still count.
+func (d *slowLeaderDetector) listComplaints() (current []dismissal) {
+	for _, id := range d.node.getApplied().Members.VoterIDs {
+		if c, exists := d.complaints[id]; exists && d.node.now <= c.expiresAt {
+			current = append(current, c.dismissal)
+		}
+	}
+	return current
+}
+
 func (d *slowLeaderDetector) forgetDismissalIfImproved(latency, reference time.Duration) {
 	required := improvementDuration
 	if d.last.isRepeated {
@@ -179,16 +209,13 @@ func (d *slowLeaderDetector) complain() {
 	if d.last.term == d.term { // The last dismissal has led to no election, so no successor has been tried.
 		own.isRepeated = d.last.isRepeated
 	}
-	d.complaints[node.id] = complaint{own, node.now}
-	agreed, complaintCount := own, 0
-	for _, id := range members.VoterIDs {
-		if c, exists := d.complaints[id]; exists && node.now-c.arrivedAt <= complaintTicks*d.elector.getTickInterval() {
-			agreed.latency, agreed.isRepeated = min(agreed.latency, c.latency), agreed.isRepeated && c.isRepeated
-			complaintCount++
-		}
+	d.addComplaint(node.id, own)
+	agreed, current := own, d.listComplaints()
+	for _, c := range current {
+		agreed.latency, agreed.isRepeated = min(agreed.latency, c.latency), agreed.isRepeated && c.isRepeated
 	}
 	kind, sent := peerapi.MsgComplaint, own
-	if complaintCount >= members.GetMajority() {
+	if len(current) >= members.GetMajority() {
 		kind, sent = peerapi.MsgDismissal, agreed
 	}
 	for _, id := range members.VoterIDs {
@@ -196,6 +223,19 @@ func (d *slowLeaderDetector) complain() {
 			Type: &kind, From: &node.id, To: &id,
 			LogTerm: &sent.term, Index: new(uint64(sent.latency)), Reject: &sent.isRepeated,
 		})
+	}
+}
+
+func (d *slowLeaderDetector) addComplaint(voterID uint64, proposed dismissal) {
+	d.complaints[voterID] = complaint{proposed, d.node.now + complaintTicks*d.elector.getTickInterval()}
+}
+
+// observePreVote counts a voter that has lost the leader as complaining, until its next pre-vote is due. Otherwise a
+// leader that is cut off from some voters, and slow toward the others, would have neither kind of majority against it.
+func (d *slowLeaderDetector) observePreVote(request *raftpb.Message) {
+	if request.GetTerm() == d.term+1 {
+		proposed := dismissal{term: d.term, latency: math.MaxInt64}
+		d.complaints[request.GetFrom()] = complaint{proposed, d.node.now + d.elector.electionTimeout}
 	}
 }
 
@@ -218,8 +258,11 @@ func (d *slowLeaderDetector) handleMessage(message *raftpb.Message) bool {
 		d.prober.recordAnswer(message)
 	case peerapi.MsgComplaint:
 		if message.GetLogTerm() == d.term {
-			d.complaints[message.GetFrom()] = complaint{decodeDismissal(message), d.node.now}
+			d.addComplaint(message.GetFrom(), decodeDismissal(message))
 		}
+	case raftpb.MsgPreVote:
+		d.observePreVote(message)
+		return false
 	case peerapi.MsgDismissal:
 		d.dismissLeader(decodeDismissal(message))
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
