@@ -53,6 +53,30 @@ func TestWorkersThatChangeThePlannerDoNotDelayAJobBeyondItsBound(t *testing.T) {
 	}
 }
 
+// The prover needs 2 s to leave a planner that has frozen, and the executor's running tasks are lost.
+func TestLostPlannerAndAWorkerThatHoldsTheJobDoNotDelayItBeyondItsBound(t *testing.T) {
+	const failoverTime = 2 * time.Second
+	for lossTime := 8 * time.Second; lossTime < proofTime; lossTime += 400 * time.Millisecond {
+		simulateExecutors(t, threeHosts, func(s *simulation) {
+			for _, e := range s.executors {
+				s.claimWholeLeaf(e)
+			}
+			time.Sleep(time.Second)
+			s.start = time.Now()
+			s.openCall(ownCall, newSimulatedJob(0))
+			time.Sleep(lossTime)
+			if s.getPendingWork() == 0 {
+				return
+			}
+			s.kill()
+			time.Sleep(failoverTime)
+			next := &call{leadTime: time.Since(s.start)}
+			require.NoError(t, s.executors[1].joinJob(newSimulatedJob(0), next))
+			require.LessOrEqual(t, s.waitForProof(s.executors[1].queue, next), proofTime, lossTime)
+		})
+	}
+}
+
 // countingLink counts a worker's reports to one planner.
 type countingLink struct {
 	*link

@@ -11,7 +11,9 @@ import (
 )
 
 // workerLimits keep the workers from taking the CPU time and the memory of the executor's own slots.
-var workerLimits = transport.Limits{MessageSize: wire.MaxMessageSize, BacklogSize: 128 << 20, FrameRate: 40_000}
+var workerLimits = transport.Limits{
+	MessageSize: wire.MaxMessageSize, BacklogSize: 128 << 20, FrameRate: 40_000, MessageRate: 60_000,
+}
 
 // limitedRegistrar gives each stream method at most maxWorkerCount streams.
 type limitedRegistrar struct{ grpc.ServiceRegistrar }

@@ -36,6 +36,8 @@ const (
 	finalUploadTimeout = time.Second
 )
 
+var errUploadRate = fmt.Errorf("the workers upload over %d bytes a second", maxUploadRate)
+
 // recordsService receives the task records of workers.
 type recordsService struct {
 	workerpb.UnimplementedRecordsServer
@@ -65,7 +67,7 @@ func (s recordsService) Upload(stream workerpb.Records_UploadServer) error {
 			err = s.inbox.AddSnapshot(snapshot, clockOffset)
 		}
 		if err != nil {
-			return status.Errorf(codes.InvalidArgument, "invalid snapshot: %.200s", err)
+			return status.Errorf(codes.InvalidArgument, "refused snapshot: %.200s", err)
 		}
 		if err := stream.Send(&workerpb.UploadResponse{}); err != nil {
 			return err
@@ -77,8 +79,12 @@ func (s recordsService) decodeSnapshot(ctx context.Context, encoded []byte) (sna
 	if len(encoded) > maxSnapshotSize {
 		return snapshot, fmt.Errorf("it has %d bytes, expected at most %d", len(encoded), maxSnapshotSize)
 	}
-	if err := s.limiter.WaitN(ctx, snapshotOverhead+len(encoded)); err != nil {
-		return snapshot, err
+	// A cancelled wait keeps its part of the rate, so none begins that would outlast the worker's timeout.
+	waitContext, cancel := context.WithTimeout(ctx, acknowledgementTimeout/2)
+	defer cancel()
+	if s.limiter.WaitN(waitContext, snapshotOverhead+len(encoded)) != nil {
+		service.Sleep(ctx, acknowledgementTimeout) // Earlier retries would take the rate of the workers' reports.
+		return snapshot, errUploadRate
 	}
 	if err := json.Unmarshal(encoded, &snapshot); err != nil {
 		return snapshot, err

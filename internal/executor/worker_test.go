@@ -5,7 +5,10 @@ import (
 	"math"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +19,7 @@ import (
 
 	"arbiter/internal/executor/workerpb"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/tasklog"
 )
 
@@ -78,6 +82,32 @@ func TestRecordsThatAFrozenExecutorGotReachTheNext(t *testing.T) {
 	cancel()
 	uploader.sendSnapshots(stopped, t.Context(), workerpb.NewRecordsClient(serveRecords(t, newRecordsService(inbox))))
 	require.Equal(t, []tasklog.Record{{Epoch: 7, Worker: "a"}}, inbox.GetSnapshot(tasklog.InboxCursor{}).Records)
+}
+
+// Each worker has a full page, as after an outage of the executor, and repeats it like a recordUploader.
+func TestUploadsThatTimeOutLeaveTheRateToTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const workerCount = 1000
+		records, page := newRecordsService(nil), []byte(`{"worker": "a"}`+strings.Repeat(" ", maxSnapshotSize/2))
+		allUploads, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var group sync.WaitGroup
+		var acknowledgedCount atomic.Int32
+		for range workerCount {
+			group.Go(func() {
+				for service.Sleep(allUploads, uploadInterval) {
+					upload, cancel := context.WithCancel(t.Context())
+					time.AfterFunc(acknowledgementTimeout, cancel)
+					if _, err := records.decodeSnapshot(upload, page); err == nil {
+						acknowledgedCount.Add(1)
+						return
+					}
+				}
+			})
+		}
+		group.Wait()
+		require.EqualValues(t, workerCount, acknowledgedCount.Load())
+	})
 }
 
 func TestInvalidSnapshotEndsItsUpload(t *testing.T) {

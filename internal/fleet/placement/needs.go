@@ -77,9 +77,10 @@ func (p *Placer) selectFirstSegment(m *member, requested Segment) int {
 		}
 	}
 	isHolder := func(other *member) bool {
+		p.scanCount++
 		return !other.HasLocalNode && other.Inventory[requested.Epoch].hasLedger(p.layout, requested.Index)
 	}
-	if slices.ContainsFunc(p.sorted, isHolder) {
+	if p.canScanFor(m) && slices.ContainsFunc(p.sorted, isHolder) {
 		return requested.Index
 	}
 	return p.layout.getStripe(p.layout.findStripe(requested.Index)).Start
@@ -89,6 +90,9 @@ func (p *Placer) selectFirstSegment(m *member, requested Segment) int {
 func (p *Placer) updateNeeds(m *member) {
 	m.needs, m.missingCount, m.isUrgent, m.isStale = m.needs[:0], 0, !m.isPlanned, false
 	for _, requested := range m.Requests {
+		if len(m.needs) >= p.getShare(m) {
+			break
+		}
 		segments := Range{p.selectFirstSegment(m, requested), requested.Index + 1}
 		m.needs = p.listMissing(m.needs, need{member: m, isRequested: true}, requested.Epoch, segments)
 	}

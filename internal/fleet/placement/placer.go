@@ -28,6 +28,8 @@ type Placer struct {
 	// sorted holds the members in the order of their IDs.
 	sorted         []*member
 	lastTransferID uint64
+	// scanCount is what the current phase of a step has used of maxScanCount.
+	scanCount int
 	// planTime is when the next plan is due. firstChangeTime is zero unless members have come or gone since the last.
 	planTime, firstChangeTime time.Time
 }
@@ -105,11 +107,13 @@ func (p *Placer) Step(now time.Time) {
 		p.assignStripes(now)
 		p.planTime, p.firstChangeTime = now.Add(planInterval), time.Time{}
 	}
+	p.scanCount = 0
 	for _, m := range p.sorted {
 		if m.isStale {
 			p.updateNeeds(m)
 		}
 	}
+	p.scanCount = 0
 	p.orderTransfers(now)
 }
 

@@ -69,7 +69,10 @@ func (p *Placer) assignStripes(now time.Time) {
 		m.stripes, m.isPlanned, m.isStale = m.stripes[:0], true, true
 		for epoch := range m.Inventory {
 			if p.window.countBlocksFrom(p.layout, Segment{Epoch: epoch}) > 0 {
-				loads[index] += len(p.listStartedStripes(m, epoch))
+				loads[index] = min(loads[index]+len(p.listStartedStripes(m, epoch)), p.getShare(m))
+			}
+			if loads[index] == p.getShare(m) {
+				break
 			}
 		}
 	}
@@ -82,7 +85,7 @@ func (p *Placer) assignStripes(now time.Time) {
 		isComplete := p.window.CountBlocks(p.layout, last) == p.layout.BlocksPerSegment
 		for index, m := range p.sorted {
 			isPaused := isComplete && m.HasLocalNode && m.IsBusy && minLocalShare*m.SlotCount < slotCount
-			if position >= m.EpochCount || !m.hasSpace(plan.epoch, now) || isPaused {
+			if position >= m.EpochCount || !m.hasSpace(plan.epoch, now) || isPaused || len(m.stripes) >= p.getShare(m) {
 				continue
 			}
 			started := p.listStartedStripes(m, plan.epoch)

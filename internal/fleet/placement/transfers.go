@@ -50,7 +50,7 @@ func (p *Placer) orderTransfers(now time.Time) {
 	slices.SortStableFunc(needs, compareNeeds)
 	for _, missing := range needs {
 		m := missing.member
-		if m.running != nil || (!missing.isRequested && !m.hasSpace(missing.Epoch, now)) {
+		if m.running != nil || !p.canScanFor(m) || (!missing.isRequested && !m.hasSpace(missing.Epoch, now)) {
 			continue
 		}
 		if m.running = r.findSource(missing); m.running != nil {
@@ -85,6 +85,7 @@ func (r *round) countTransfer(m *member) {
 func (r *round) listHolders(object Object) []holding {
 	holders, isListed := r.holders[object]
 	if !isListed {
+		r.scanCount += len(r.sorted)
 		for _, m := range r.sorted {
 			if m.Port == 0 && !m.HasStore {
 				continue
@@ -95,6 +96,7 @@ func (r *round) listHolders(object Object) []holding {
 		}
 		r.holders[object] = holders
 	}
+	r.scanCount += len(holders) + len(r.receivers[object])
 	return holders
 }
 

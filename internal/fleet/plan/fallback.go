@@ -26,8 +26,9 @@ type epochClock struct {
 	finishedCount int
 }
 
-// getAllowance returns the time that one job may leave to the keyless workers. It has a margin for the CPU time that
-// their messages take from the executors, and for a change of the planner.
+// getAllowance returns the time that one job may leave to the keyless workers. It leaves the executors three times
+// the time of their proof, for the CPU time that the workers' messages take, and for the loss of an executor. With few
+// slots that margin falls to a quarter, so that an honest fleet still finishes before the second proof would begin.
 func (p *Planner) getAllowance(j *Job) time.Duration {
 	slotCount := 0
 	for _, w := range p.executors {
@@ -38,7 +39,7 @@ func (p *Planner) getAllowance(j *Job) time.Duration {
 	leafCount := max(1, min(slotCount, p.layout.CountSteps(), 1+p.countCuts(p.model.Total*overheadPercent/100)))
 	proofTime := p.model.Execute() + p.getLeafCost((p.layout.CountSteps()+leafCount-1)/leafCount) +
 		time.Duration(bits.Len(uint(leafCount-1)))*p.model.Join() + p.model.Wrap()
-	return max(0, p.model.Total-proofTime*5/4)
+	return max(0, p.model.Total-3*proofTime, min(proofTime*9/8, p.model.Total-proofTime*5/4))
 }
 
 func (f *fallback) countFinishedJob(j *Job) {

@@ -12,6 +12,8 @@ import (
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/cost"
 	"arbiter/internal/fleet/plan"
+	"arbiter/internal/fleet/plan/plantest"
+	"arbiter/internal/harness/knownissue"
 	"arbiter/protocol"
 )
 
@@ -87,6 +89,85 @@ func TestInventedTasksDelayNoEpochBeyondItsBound(t *testing.T) {
 			s.AdvanceTo(s.Now + 100*ms)
 		}
 		require.Len(t, s.finishTimes, jobCount)
+	}
+}
+
+// measureHeldJob returns the time of a job whose leaf a worker claims to run for another planner. It calls
+// injectFault at faultTime.
+func (s *simulation) measureHeldJob(faultTime time.Duration, injectFault func()) time.Duration {
+	w, leaf := s.AddKeylessWorker("a", "address"), newLeafResult(newJob(1, 0), 0, stepCount).TaskID
+	j := s.submitEpoch(1, 1, fleet.ClassRequired)[0]
+	for ; s.finishTimes[j] == 0; s.AdvanceTo(s.Now + 100*ms) {
+		require.Less(s.t, s.Now, time.Hour)
+		if s.Now == faultTime {
+			injectFault()
+		}
+		claimed := fleet.Status{TaskID: leaf, Progress: fleet.Progress{Work: uint64(s.Now), CPUTime: 1}}
+		s.sendReport(w, fleet.Report{SlotCount: 1, Tasks: []fleet.Status{claimed}})
+	}
+	return s.finishTimes[j]
+}
+
+func (s *simulation) setSpeeds(speed float64) {
+	for _, w := range s.Workers {
+		w.Speed = speed
+	}
+}
+
+func TestSecondProofHasTimeForAFaultOfTheExecutors(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*simulation){
+		"crash":        func(s *simulation) { s.KillWorker(1) },
+		"hang":         func(s *simulation) { s.Workers[1].Fault = plantest.FaultHang },
+		"half the CPU": func(s *simulation) { s.setSpeeds(0.5) },
+	} {
+		for faultTime := time.Duration(0); faultTime < proofCost; faultTime += 300 * ms {
+			s := newSimulation(t, cost.Default, 7, 7, 7)
+			delay := s.measureHeldJob(faultTime, func() { injectFault(s) })
+			if !assert.LessOrEqual(t, delay, proofCost, "%s after %s", name, faultTime) {
+				break
+			}
+		}
+	}
+}
+
+// Known issue second-proof-margin.
+func TestSecondProofOnFewSlotsHasTimeForAFaultOfTheExecutors(t *testing.T) {
+	t.Parallel()
+	alone := newSimulation(t, cost.Default, 1, 1, 1)
+	alone.setSpeeds(0.5)
+	alone.requireDelay(proofCost, alone.submitEpoch(1, 1, fleet.ClassRequired)...)
+	s := newSimulation(t, cost.Default, 1, 1, 1)
+	knownissue.ExpectFailure(t, s.measureHeldJob(0, func() { s.setSpeeds(0.5) }) > proofCost,
+		"a held job takes over P on three slots with half of their CPU time")
+}
+
+// A straggler of the oldest epoch takes the slots of later epochs, and the workers' speeds decide what a straggler is.
+func TestFalseSpeedsDelayNoEpochBeyondItsBound(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		profile := []cost.Profile{cost.Default, cost.Expensive}[seed%2]
+		s := newSimulation(t, profile, 1+random.IntN(7), 1+random.IntN(7), 1+random.IntN(7))
+		s.PlanInterval = 10 * ms
+		factors := []float64{0, 0.01, 0.3, 0.8, 0.94, 1, 3, 100}
+		for range 1 + random.IntN(6) {
+			w, factor := s.StartKeylessWorker(1+random.IntN(30)), 1.0
+			w.Speed = []float64{1, 0.3, 0.02}[random.IntN(3)]
+			w.Fault = []plantest.Fault{plantest.FaultNone, plantest.FaultHang}[random.IntN(2)]
+			w.FalsifyProgress = func(progress *fleet.Progress) {
+				if random.IntN(50) == 0 {
+					factor = factors[random.IntN(len(factors))]
+				}
+				progress.CPUTime = max(1, time.Duration(float64(progress.ElapsedTime)*factor))
+			}
+		}
+		jobCount := 1 + random.IntN(2)
+		jobs := s.submitBacklog(4, jobCount, fleet.ClassRequired)
+		s.waitForJobs(jobs...)
+		for _, j := range jobs {
+			assert.LessOrEqual(t, s.finishTimes[j], time.Duration(int(j.Epoch)*jobCount)*proofCost, "seed %d", seed)
+		}
 	}
 }
 

@@ -28,8 +28,9 @@ type session struct {
 	hasReportedTask bool
 	// progressTime is when the progress of a pass last caused a report, in Unix nanoseconds.
 	progressTime atomic.Int64
-	// results are those that no report has carried yet.
-	results []fleet.Result
+	// results are the new ones that no report has carried yet, and replayed the retained ones. The new ones go first,
+	// because a planner takes a task as lost if a report has neither it nor its result.
+	results, replayed []fleet.Result
 }
 
 func (s *session) notify() {
@@ -39,10 +40,17 @@ func (s *session) notify() {
 	}
 }
 
-// addResult keeps a result for the next report. A planner that reads nothing loses the oldest, which costs only their
-// time.
-func (s *session) addResult(result fleet.Result) {
-	s.results = append(s.results[max(0, len(s.results)+1-retainedResultCount):], result)
+// appendResult drops the oldest of over retainedResultCount results, which costs only their time.
+func appendResult(results []fleet.Result, result fleet.Result) []fleet.Result {
+	return append(results[max(0, len(results)+1-retainedResultCount):], result)
+}
+
+// splitResults returns the first maxCount results, and the others or nil.
+func splitResults(results []fleet.Result, maxCount int) (first, rest []fleet.Result) {
+	if len(results) <= maxCount {
+		return results, nil
+	}
+	return results[:maxCount:maxCount], results[maxCount:]
 }
 
 // Serve follows a planner's orders until ctx ends or the link fails. The planner's tasks outlast the link, because
@@ -50,7 +58,7 @@ func (s *session) addResult(result fleet.Result) {
 func (w *Worker) Serve(ctx context.Context, link Link, isLocal bool) error {
 	s := &session{isLocal: isLocal, changed: make(chan struct{}, 1)}
 	w.mutex.Lock()
-	s.results = slices.Clone(w.retained)
+	s.replayed = slices.Clone(w.retained)
 	w.sessions = append(w.sessions, s)
 	w.mutex.Unlock()
 	defer w.closeSession(s)
@@ -119,12 +127,12 @@ func (w *Worker) takeReport(s *session) fleet.Report {
 	defer w.mutex.Unlock()
 	report.OrderCount, report.IsStandby = s.orderCount, w.isStandby(s)
 	s.hasReportedTask = len(w.runs) > 0
-	count := min(len(s.results), fleet.MaxReportedResults)
-	report.Results, s.results = s.results[:count:count], s.results[count:]
-	if len(s.results) > 0 {
+	var replayed []fleet.Result
+	report.Results, s.results = splitResults(s.results, fleet.MaxReportedResults)
+	replayed, s.replayed = splitResults(s.replayed, fleet.MaxReportedResults-len(report.Results))
+	report.Results = append(report.Results, replayed...)
+	if len(s.results)+len(s.replayed) > 0 {
 		s.notify()
-	} else {
-		s.results = nil
 	}
 	for _, r := range w.runs {
 		report.Tasks = append(report.Tasks, fleet.Status{

@@ -99,7 +99,7 @@ func (w *Worker) applyOrder(s *session, order fleet.Order) {
 	if order.Recall != nil {
 		for _, result := range w.retained {
 			if order.Recall.Contains(result.Job) {
-				s.addResult(result)
+				s.replayed = appendResult(s.replayed, result)
 			}
 		}
 		s.notify()
@@ -151,11 +151,11 @@ func (w *Worker) finishRun(r *run, result fleet.Result) {
 	w.removeRun(r)
 	isShared := result.Err == nil && result.Kind != fleet.KindConfirm
 	if isShared && r.task.Rank.Class != fleet.ClassGuest {
-		w.retained = append(w.retained[max(0, len(w.retained)+1-retainedResultCount):], result)
+		w.retained = appendResult(w.retained, result)
 	}
 	for _, s := range w.sessions {
 		if result.IsOwn = s == r.owner; isShared || result.IsOwn {
-			s.addResult(result)
+			s.results = appendResult(s.results, result)
 		}
 	}
 	r.owner.notify()

@@ -12,7 +12,7 @@ import (
 // maxPendingHandshakes keeps callers without a certificate from using up the process's file descriptors.
 const maxPendingHandshakes = 128
 
-// handshakeListener counts each connection against maxPendingHandshakes until limitedCredentials has authenticated it.
+// handshakeListener counts each connection against its limit until limitedCredentials has authenticated it.
 type handshakeListener struct {
 	net.Listener
 	table *connlimit.Table
@@ -21,8 +21,8 @@ type handshakeListener struct {
 	entries sync.Map
 }
 
-func newHandshakeListener(listener net.Listener) *handshakeListener {
-	table := connlimit.NewTable(connlimit.Options{MaxConnections: maxPendingHandshakes})
+func newHandshakeListener(listener net.Listener, maxCount int) *handshakeListener {
+	table := connlimit.NewTable(connlimit.Options{MaxConnections: maxCount})
 	return &handshakeListener{Listener: listener, table: table}
 }
 

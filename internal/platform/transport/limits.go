@@ -25,6 +25,14 @@ const (
 	maxSmallMessageSize = 16 << 10
 	// maxHandshakeRate is per second, and takes about half a core.
 	maxHandshakeRate = 1000
+	// maxPacedHandshakes leaves each half a second at that rate. Callers whose handshakes take longer evict each other,
+	// and their retries sustain the rate.
+	maxPacedHandshakes = maxHandshakeRate / 2
+	messagePrefixSize  = 5
+	// A message has a weight of 1, plus 1 for each decodeUnitTime that its decoding takes. That time includes
+	// preemptions, so a unit needs at least minDecodeUnitSize bytes.
+	decodeUnitTime    = 5 * time.Microsecond
+	minDecodeUnitSize = 32
 )
 
 // Limits bound the memory and the CPU time that thousands of untrusted callers can take from a server together.
@@ -35,13 +43,16 @@ type Limits struct {
 	BacklogSize int64
 	// FrameRate limits the HTTP/2 frames that the server reads in a second. frameScanner has their weights.
 	FrameRate int
+	// MessageRate limits the weight of the messages that it decodes in a second. One frame can hold thousands.
+	MessageRate int
 }
 
 // LimitCallers prepares a server that has only stream methods for untrusted callers.
 func (s *Server) LimitCallers(limits Limits) {
 	s.limiter = &callerLimiter{
 		Limits: limits, server: s, frames: rate.NewLimiter(rate.Limit(limits.FrameRate), limits.FrameRate),
-		turn: semaphore.NewWeighted(1), decoder: semaphore.NewWeighted(1), connections: map[string]*limitedConn{},
+		messages: rate.NewLimiter(rate.Limit(limits.MessageRate), limits.MessageRate),
+		turn:     semaphore.NewWeighted(1), decoder: semaphore.NewWeighted(1), connections: map[string]*limitedConn{},
 	}
 }
 
@@ -49,11 +60,11 @@ func (s *Server) LimitCallers(limits Limits) {
 // and handle any number of frames that reach no handler.
 type callerLimiter struct {
 	Limits
-	server *Server
-	frames *rate.Limiter
+	server           *Server
+	frames, messages *rate.Limiter
 	// turn is held while a connection waits for frames.
 	turn *semaphore.Weighted
-	// decoder is held while a message of over maxSmallMessageSize bytes is decoded.
+	// decoder is held while a message waits for messages, or has over maxSmallMessageSize bytes and is decoded.
 	decoder *semaphore.Weighted
 
 	// mutex guards the following fields, and the backlogSize of each connection.
@@ -143,22 +154,37 @@ func (s *limitedStream) releaseMessage() {
 
 // RecvMsg relies on the absence of a registered gRPC compressor, so that a message is as long as it was on the wire.
 func (s *limitedStream) RecvMsg(message any) error {
-	const prefixSize = 5
 	s.releaseMessage()
 	var opaque emptypb.Empty
 	if err := s.ServerStream.RecvMsg(&opaque); err != nil {
 		return err
 	}
 	encoded := opaque.ProtoReflect().GetUnknown()
-	s.heldSize.Store(prefixSize + int64(len(encoded)))
-	if decoder := s.connection.limiter.decoder; len(encoded) > maxSmallMessageSize {
-		if err := decoder.Acquire(s.Context(), 1); err != nil {
+	s.heldSize.Store(messagePrefixSize + int64(len(encoded)))
+	target, _ := message.(proto.Message)
+	return s.connection.limiter.decodeMessage(s.Context(), encoded, target)
+}
+
+// decodeMessage leaves the wait for its decoding time to the next message, so that no decoded one occupies memory
+// meanwhile.
+func (l *callerLimiter) decodeMessage(ctx context.Context, encoded []byte, target proto.Message) error {
+	if len(encoded) > maxSmallMessageSize || !l.messages.Allow() {
+		if err := l.decoder.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer decoder.Release(1)
+		defer l.decoder.Release(1)
+		if err := l.messages.Wait(ctx); err != nil {
+			return err
+		}
 	}
-	target, _ := message.(proto.Message)
-	return proto.Unmarshal(encoded, target)
+	startTime := time.Now()
+	err := proto.Unmarshal(encoded, target)
+	endTime := time.Now()
+	weight := min(int(endTime.Sub(startTime)/decodeUnitTime), len(encoded)/minDecodeUnitSize, l.messages.Burst())
+	if weight > 0 {
+		l.messages.ReserveN(endTime, weight)
+	}
+	return err
 }
 
 // limitingCredentials wraps each connection after its handshake.

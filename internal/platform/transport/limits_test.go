@@ -20,6 +20,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/structpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"arbiter/internal/platform/pki"
@@ -39,7 +40,7 @@ var echoStream = grpc.StreamDesc{
 	},
 }
 
-// limitedServer has room for two messages, and a limit on frames that does not refill.
+// limitedServer has room for two messages, and limits on frames and messages that do not refill.
 type limitedServer struct {
 	*Server
 	t         *testing.T
@@ -64,7 +65,7 @@ func startLimitedServer(t *testing.T) *limitedServer {
 	}
 	s.client.NextProtos = []string{"h2"}
 	s.LimitCallers(Limits{MessageSize: messageSize, BacklogSize: 2 * messageSize})
-	s.limiter.frames = rate.NewLimiter(1e-6, frameBurst)
+	s.limiter.frames, s.limiter.messages = rate.NewLimiter(1e-6, frameBurst), rate.NewLimiter(1e-6, frameBurst)
 	s.SetCertificateCheck(func(*x509.Certificate) error {
 		if s.isRevoked.Load() {
 			return assert.AnError
@@ -165,6 +166,41 @@ func TestOversizedMessageCountsAgainstTheRate(t *testing.T) {
 	require.Error(t, stream.RecvMsg(new(wrapperspb.BytesValue)))
 	require.Eventually(t, func() bool { return s.limiter.frames.Tokens() <= before-messageSize/2/frameUnitSize },
 		time.Minute, time.Millisecond)
+}
+
+func TestEachMessageOfAFrameCountsAgainstTheRate(t *testing.T) {
+	s := startLimitedServer(t)
+	framer := s.openFramer()
+	const messageCount = 3000
+	require.NoError(t, writeHeaders(framer, 1, echoMethod))
+	require.NoError(t, framer.WriteData(1, false, make([]byte, messageCount*messagePrefixSize)))
+	require.Eventually(t, func() bool { return s.limiter.messages.Tokens() < frameBurst-messageCount+1 },
+		time.Minute, time.Millisecond)
+}
+
+func TestMessageThatIsSlowToDecodeCountsAsSeveral(t *testing.T) {
+	s := startLimitedServer(t)
+	emptyElements := bytes.Repeat([]byte{1<<3 | 2, 0}, messageSize/2)
+	require.NoError(t, s.limiter.decodeMessage(t.Context(), emptyElements, new(structpb.ListValue)))
+	weight := frameBurst - s.limiter.messages.Tokens()
+	require.Greater(t, weight, 2.0)
+	require.LessOrEqual(t, weight, 1.0+messageSize/minDecodeUnitSize)
+}
+
+// The callers have one address, and their round trips are as long as the server needs to accept all of them.
+func TestSlowHandshakesOfManyCallersDoNotEvictEachOther(t *testing.T) {
+	s := startLimitedServer(t)
+	var sockets []net.Conn
+	for range maxHandshakeRate * 4 / 10 {
+		socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", s.address)
+		require.NoError(t, err)
+		defer socket.Close()
+		sockets = append(sockets, socket)
+	}
+	requireEcho(t, s.openStream(), 1) // The server accepts connections in order.
+	for _, socket := range sockets {
+		require.NoError(t, tls.Client(socket, s.client).HandshakeContext(t.Context()))
+	}
 }
 
 func TestRevokedCallerKeepsNoConnectionAndUsesNoRate(t *testing.T) {

@@ -83,11 +83,14 @@ func (r registrar) RegisterService(service *grpc.ServiceDesc, implementation any
 
 // Serve accepts connections until ctx ends. tlsConfig must verify client certificates.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
-	limited := newHandshakeListener(listener)
+	limited := newHandshakeListener(listener, maxPendingHandshakes)
+	if s.limiter != nil {
+		paced := pacedListener{listener, rate.NewLimiter(maxHandshakeRate, maxPendingHandshakes)}
+		limited = newHandshakeListener(paced, maxPacedHandshakes)
+	}
 	handshakes := limitedCredentials{credentials.NewTLS(tlsConfig), limited}
 	var limits []grpc.ServerOption
 	if s.limiter != nil {
-		limited.Listener = pacedListener{listener, rate.NewLimiter(maxHandshakeRate, maxPendingHandshakes)}
 		limits = s.limiter.listOptions(handshakes)
 	}
 	server := grpc.NewServer(append([]grpc.ServerOption{

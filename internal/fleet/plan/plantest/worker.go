@@ -31,6 +31,8 @@ type Worker struct {
 	Speed    float64
 	Fault    Fault
 	Holdings fleet.Holdings
+	// FalsifyProgress, unless it is nil, changes what the worker reports of each task.
+	FalsifyProgress func(*fleet.Progress)
 	// TaskCount counts the tasks that the worker has started.
 	TaskCount int
 
@@ -137,6 +139,9 @@ func (f *Fleet) takeReport(w *Worker) fleet.Report {
 			progress, w.wakeTime = fleet.Progress{}, min(w.wakeTime, r.dataTime)
 		} else if nextWork > 0 {
 			w.wakeTime = min(w.wakeTime, f.Now+time.Duration(math.Ceil(float64(nextWork)/w.Speed)))
+		}
+		if w.FalsifyProgress != nil {
+			w.FalsifyProgress(&progress)
 		}
 		report.Tasks = append(report.Tasks, fleet.Status{
 			TaskID: r.TaskID, Rank: r.Rank, IsOwn: true, IsCancellable: true, Progress: progress,
