@@ -210,7 +210,7 @@ simulated time. With the other seven, five of five runs passed, in about 100 s e
 
 The failed run shared its four cores with two more fault runs, and was starved for 29.6 s. It broke `resumption`, `delay_bound` and
 `recovery`. The last is worth a look: a wiped voter needed 18 s to download a state of under 24 MB. The guess is that the transfer's window
-takes the delays of scheduling for a queue, and stays near its 32 KB. That is neither confirmed nor changed.
+takes the delays of scheduling for a queue, and stays near its 32 KB. [A simulation confirms it](three-regions.md#tests-of-the-adaptive-timeout-and-of-hedging).
 
 ## Limits
 

@@ -91,3 +91,56 @@ certificate, but other callers got it.
 The checker could have excused what the last second loses. Instead the restored cluster now answers `recovering` until the epoch has resolved
 again. It does so only for sealed epochs, and a cluster that was never restored does not, because the Go client also passes epochs that one
 replica has merely reported. A read without `seenEpoch` can still go back by that second.
+
+## The namespaces, before and after
+
+One run each, with the combined attack on seven shared cores, which starved the coordinator for about 30 s. All changes on this page are in the second.
+
+| | before | after | limit |
+|---|---|---|---|
+| violations | `resumption`, `monotonic_reads`, `recovery` | none | none |
+| the slow region: longest time without a write | 2.92 s | 1.23 s | 2 s |
+| from the leader's silence to the election | 0.89 s | 0.17 s | two round trips, 0.16 s |
+| the cut region | 1.48 s | 1.12 s | 2 s |
+| the first write after the restore | 1.78 s | 1.07 s | 2 s |
+| the archive's lag | 30 ms | 152 ms | 1 s |
+
+No peer became unreachable while it was only slow. The slow followers still log a silent leader about once in each round trip, probably because
+TCP delivers in bursts. Their pre-votes are refused.
+
+## Tests of the adaptive timeout and of hedging
+
+These followed the fixes above, and were written without the author of [those two changes](failover.md#a-timeout-that-follows-the-measured-delays).
+
+**Partial partitions found two more outages without an end.** With five voters on simulated time, each direction of each link of the leader
+and of one more voter was intact, blocked, or delayed by 5-950 ms. The other three were 0 or 80 ms apart, and a trial ended after 4 s.
+
+| version | trials | over 2 s | longest time without a write |
+|---|---|---|---|
+| the seven changes above | 180 | 5 | no write |
+| a voter's pre-vote counts as its complaint | 180 | 1 | no write |
+| a follower whose reads are slow completes a majority of complaints | 720 | 3 | 2.38 s |
+| only a refused pre-vote starts a campaign at once, and no refused vote | 720 | 0 | 1.82 s |
+
+In the first, two voters had lost the leader, and two found it slow: three complaints or three pre-votes were needed. In the second, the
+leader was fast toward one follower, whose probes therefore showed nothing. The third was caused by the fifth change above: a voter deposed a
+candidate that had just won without it. The 312 trials with a slow region then took at most 1.38 s.
+
+**Repeated pauses.** Whoever led five voters was paused for 150-400 ms in each of 15 seconds. No outage exceeded its pause by 100 ms. The
+first pause caused an election, and the timeout none after it. Three more leaders were replaced as slow, which they were.
+
+**Hedged submissions.** 300 proposals went to three endpoints of one replica, which were blocked for up to 1.1 s, while the proposer's bond
+arrived at a random time. All 104 accepted ones were in the log, none of the 133 rejected ones was, and 63 had an unknown outcome.
+
+**Catching up without CPU is slow, and stays so.** On a simulated link of 500 Mbit/s, 24 MiB take 0.4 s:
+
+| the receiver | time | final window | longest queue on the link |
+|---|---|---|---|
+| runs at once | 0.4 s | 122 KiB | 8 ms, at the start |
+| wakes after a random 10, 25 or 50 ms on average | 3.6, 15, 28 s | 73, 44, 32 KiB | 5-18 ms |
+| runs for 2 ms of every 25 or 200 ms, at unlimited speed | 0.5, 1.4 s | 4, 16 MiB | 66, 268 ms |
+
+The second row explains [the download of 18 s](slow-leader.md#slow-members-in-ci): the window takes the scheduler's delays for a queue. The third is the opposite
+error, because a round's least round trip misses a burst. It was seen only in this model. A higher minimum would speed up a starved voter at
+the cost of the healthy voters' writes on the sender's link, so nothing changed. The kernel's round trip of the TCP connection would show
+the queue without the scheduler, and is the option to try.
