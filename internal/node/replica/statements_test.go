@@ -1,8 +1,14 @@
 package replica
 
 import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/platform/clocktest"
@@ -49,5 +55,48 @@ func TestVotersSignOnlyAStatementThatIsTrueNow(t *testing.T) {
 		require.NoError(t, certify(statement, signers...))
 		others[1].stop()
 		require.Error(t, certify(statement, signers...))
+	})
+}
+
+// The clock is simulated, and each signer makes one signature at a time.
+func TestFloodOfStatementsLeavesSlowSignersToRootsAndServesEveryCaller(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		const callerCount, signatureDuration, maxRequestsPerSecond = 100, 50 * time.Millisecond, 10
+		cluster, signers := newClusterWithFaultySigners(t, 3)
+		n := cluster.nodes[0]
+		var requestCount atomic.Int64
+		for _, signer := range signers {
+			turn := make(chan struct{}, 1)
+			signer.SetHook(func(context.Context) error {
+				requestCount.Add(1)
+				turn <- struct{}{}
+				time.Sleep(signatureDuration)
+				<-turn
+				return nil
+			})
+		}
+		var callers sync.WaitGroup
+		var isStopped atomic.Bool
+		var failureCount atomic.Int64
+		startTime := time.Now()
+		for range callerCount {
+			callers.Go(func() {
+				for statement := protocol.DescribeDeposits(1, nil); !isStopped.Load(); {
+					_, _ = rand.Read(statement.Nonce[:])
+					if _, err := n.CertifyStatement(t.Context(), statement, n.GetSigners()); err != nil {
+						failureCount.Add(1)
+					}
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		root := cluster.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+		resolutionTime := time.Now()
+		n.requireCertified(root)
+		assert.LessOrEqual(t, time.Since(resolutionTime), 5*signatureDuration/2)
+		isStopped.Store(true)
+		callers.Wait()
+		assert.Zero(t, failureCount.Load())
+		assert.Less(t, float64(requestCount.Load())/3/time.Since(startTime).Seconds(), float64(maxRequestsPerSecond))
 	})
 }

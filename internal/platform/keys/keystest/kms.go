@@ -32,6 +32,8 @@ var configureLocalKMS = sync.OnceFunc(func() {
 type KMS struct {
 	// Delay is the time.Duration that each request takes at least.
 	Delay atomic.Int64
+	// IsSerial makes each request wait for the previous one, so that Delay limits their rate.
+	IsSerial atomic.Bool
 	// IsSilent makes each new request hang until its client cancels it.
 	IsSilent     atomic.Bool
 	RequestCount atomic.Int64
@@ -39,8 +41,9 @@ type KMS struct {
 	// IsSilent, as they do after the failover of a load balancer.
 	ConnectionCount, SilentConnectionCount atomic.Int64
 
-	t   testing.TB
-	url string
+	t           testing.TB
+	url         string
+	serialMutex sync.Mutex
 }
 
 type connectionIndexKey struct{}
@@ -62,6 +65,10 @@ func StartKMS(t testing.TB) *KMS {
 	logger.SetOutput(io.Discard)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		k.RequestCount.Add(1)
+		if k.IsSerial.Load() {
+			k.serialMutex.Lock()
+			defer k.serialMutex.Unlock()
+		}
 		isSilent := k.IsSilent.Load() ||
 			request.Context().Value(connectionIndexKey{}).(int64) < k.SilentConnectionCount.Load()
 		delay := time.After(time.Duration(k.Delay.Load()))
