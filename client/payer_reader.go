@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,8 +19,8 @@ const certificateHedgeDelay = 50 * time.Millisecond
 // verified. PayerReader verifies them.
 func (c *Client) CertifyStatement(
 	ctx context.Context, statement protocol.Statement, signers []protocol.Address,
-) ([]protocol.Signature, error) {
-	return query[[]protocol.Signature](ctx, c, "arbiter_certifyStatement", statement, signers)
+) ([]protocol.BatchSignature, error) {
+	return query[[]protocol.BatchSignature](ctx, c, "arbiter_certifyStatement", statement, signers)
 }
 
 // PayerReplica is the part of Client with which a payer reads one replica.
@@ -32,7 +31,7 @@ type PayerReplica interface {
 	GetPayouts(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	CertifyStatement(
 		ctx context.Context, statement protocol.Statement, signers []protocol.Address,
-	) ([]protocol.Signature, error)
+	) ([]protocol.BatchSignature, error)
 }
 
 // PayerReader reads what no root proves. Each result has a certificate that was signed during the call, and any one
@@ -180,12 +179,10 @@ func selectConfirmed[T any](results quorum.Results[replicaPage[T]]) (items []T, 
 func (r PayerReader[R]) certifyStatement(ctx context.Context, replica R, statement protocol.Statement) error {
 	_, _ = rand.Read(statement.Nonce[:]) // It never fails.
 	signatures, err := replica.CertifyStatement(ctx, statement, r.Signers)
-	// Each signature costs a recovery, so a long list is cut.
-	signatures = signatures[:min(len(signatures), len(r.Signers))]
-	valid := protocol.SelectMajority(r.Domain.HashStatement(statement), signatures, r.Signers)
-	if required := protocol.Majority(len(r.Signers)); len(valid) < required {
-		return cmp.Or(err, fmt.Errorf("%w: the statement of the %s has %d valid signatures, expected %d",
-			ErrInvalidResponse, statement.Subject, len(valid), required))
+	if err != nil {
+		return err
+	} else if err := r.Domain.VerifyStatement(statement, signatures, r.Signers); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidResponse, err)
 	}
 	return nil
 }

@@ -29,14 +29,14 @@ type fakeOutbox struct {
 	// voters has the state that the voters sign. If it is nil, that is this replica's own.
 	voters *fakeOutbox
 	// lastCertificate, once it is set, is the answer to every request for a certificate.
-	lastCertificate []protocol.Signature
+	lastCertificate []protocol.BatchSignature
 	// paymentReplica is nil. A stream reads neither deposits nor payouts.
 	paymentReplica
 }
 
 func (o *fakeOutbox) CertifyStatement(
 	ctx context.Context, requested protocol.Statement, _ []protocol.Address,
-) (replayed []protocol.Signature, _ error) {
+) (replayed []protocol.BatchSignature, _ error) {
 	if o.applyChange(func() { replayed = o.lastCertificate }); replayed != nil {
 		return replayed, nil
 	}

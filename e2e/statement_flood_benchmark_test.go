@@ -52,7 +52,7 @@ func BenchmarkStatementFlood(b *testing.B) {
 	for _, endpoint := range endpoints {
 		payer.Replicas = append(payer.Replicas, connectAnonymously(endpoint))
 		for range connectionsPerReplica {
-			connection, statement := connectAnonymously(endpoint), protocol.DescribeDeposits(1, nil)
+			connection, statement := connectAnonymously(endpoint), protocol.DescribeDeposits(1<<20, nil)
 			flood.Go(func() {
 				for ctx.Err() == nil {
 					_, _ = rand.Read(statement.Nonce[:])

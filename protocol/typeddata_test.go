@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/signer/core/apitypes"
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +27,7 @@ var typeDefinitions = map[string]string{
 		"bytes32 postRoot,address beneficiary",
 	"Root":             "uint64 epoch,uint64 l2BlockNumber,bytes32 root,bytes32 claimId",
 	"Statement":        "string subject,uint64 first,uint64 count,bytes32 contentHash,bytes32 nonce",
+	"Batch":            "bytes32 root",
 	"Challenge":        "address sender,bytes32 challenge",
 	"Governance":       "address sender,bytes32 action",
 	"ChangeParameters": "uint64 number,Parameters parameters",
@@ -137,6 +139,9 @@ func TestOtherDigestsMatchGenericEIP712(t *testing.T) {
 	statement := protocol.DescribePayouts(4, []protocol.Payout{{Number: 4}})
 	statement.Nonce = protocol.Hash{5}
 	require.Equal(t, hashTypedData(t, domain, "Statement", statement), domain.HashStatement(statement))
+	low, high := protocol.Hash{1}, protocol.Hash{2}
+	batch := map[string]any{"root": crypto.Keccak256Hash(low[:], high[:])}
+	require.Equal(t, hashTypedData(t, domain, "Batch", batch), domain.HashBatch(high, []protocol.Hash{low}))
 	require.Equal(
 		t,
 		hashTypedData(

@@ -206,7 +206,7 @@ func (a *fakeArbiter) GetPackedReleases(
 
 func (a *fakeArbiter) CertifyStatement(
 	ctx context.Context, requested protocol.Statement, _ []protocol.Address,
-) ([]protocol.Signature, error) {
+) ([]protocol.BatchSignature, error) {
 	voters, first, limit := cmp.Or(a.voters, a), requested.First, int(requested.Count)
 	summary, err := voters.GetSummary(ctx)
 	if err != nil {

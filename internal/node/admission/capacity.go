@@ -104,7 +104,7 @@ func (c *capacity) newQueue(owner class, kind Kind) *fairqueue.Queue {
 		options.Bandwidth = shared.input
 	case KindDecode:
 		options.Bandwidth = nil
-	case KindDispute, KindPage, KindCertificate, KindEventStream:
+	case KindDispute, KindPage, KindCertificate, KindStatement, KindEventStream:
 		if !owner.hasPriority() { // Anonymous clients could discard their usage by reconnecting.
 			options.Order = fairqueue.RoundRobin
 		}

@@ -25,6 +25,8 @@ const (
 	KindPage
 	// KindCertificate is the collection of signatures from other replicas.
 	KindCertificate
+	// KindStatement is the start of a collection of signatures for a payer.
+	KindStatement
 	// KindEventStream is one notification of a subscription to events.
 	KindEventStream
 	// KindSubmission is one step of a submission's checks.
@@ -51,7 +53,7 @@ func (k Kind) getDependency() dependency {
 		return dependsOnAccounts
 	case KindLookup, KindDispute, KindPage, KindEventStream, KindSubmission:
 		return dependsOnStore
-	case KindCertificate:
+	case KindCertificate, KindStatement:
 		return dependsOnPeers
 	}
 	return dependsOnNothing

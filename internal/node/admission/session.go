@@ -175,6 +175,19 @@ func (s *Session) Schedule(kind Kind, estimate time.Duration, run func()) {
 	s.addJob(kind, fairqueue.Job{Cost: estimate, ByteCount: replyOverheadBytes, Run: run})
 }
 
+// ScheduleDetached is Schedule for a job that can block on anything. It runs on its own goroutine, and counts against
+// the session's queued jobs until it returns.
+func (s *Session) ScheduleDetached(kind Kind, estimate time.Duration, run func()) {
+	s.Schedule(kind, estimate, func() {
+		s.addPending(&s.queuedJobCount, 1)
+		go func() {
+			defer s.CloseOnPanic()
+			defer s.addPending(&s.queuedJobCount, -1)
+			run()
+		}()
+	})
+}
+
 func (s *Session) addJob(kind Kind, job fairqueue.Job) {
 	if !s.isMetered.Load() {
 		job.ByteCount = 0

@@ -44,7 +44,7 @@ type Replica interface {
 	Certify(ctx context.Context, roots []protocol.Root) error
 	CertifyStatement(
 		ctx context.Context, statement protocol.Statement, signers []protocol.Address,
-	) ([]protocol.Signature, error)
+	) ([]protocol.BatchSignature, error)
 	IsCertificateComplete(root protocol.Root) bool
 	GetSigners() []protocol.Address
 	IsRestored() bool

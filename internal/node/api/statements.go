@@ -11,7 +11,7 @@ const maxSignerCount = 64
 
 func init() {
 	registerMethods(
-		newMethod[[]protocol.Signature]("arbiter_certifyStatement", admission.KindCertificate, 2, certifyStatement))
+		newMethod[[]protocol.BatchSignature]("arbiter_certifyStatement", admission.KindStatement, 2, certifyStatement))
 }
 
 type statementParams struct {
@@ -19,7 +19,8 @@ type statementParams struct {
 	Signers   []protocol.Address
 }
 
-// certifyStatement needs no read barrier, because each voter has its own.
+// certifyStatement needs no read barrier, because each voter has its own. It holds no worker, because the caller
+// selects the voters, and so the duration.
 func certifyStatement(c *call, params *statementParams) error {
 	if err := params.Statement.Validate(); err != nil {
 		return err
@@ -27,8 +28,8 @@ func certifyStatement(c *call, params *statementParams) error {
 		return protocol.Errorf(protocol.ReasonMalformed, "signers has %d entries, expected 1 to %d",
 			count, maxSignerCount)
 	}
-	readCost := cost.Multiply(int(params.Statement.Count)*len(params.Signers), cost.Item)
-	c.session.Schedule(c.work, lookupCost+cost.Certificate+readCost, func() {
+	voterCost := lookupCost + cost.Certificate + cost.Multiply(int(params.Statement.Count), cost.Item)
+	c.session.ScheduleDetached(c.work, cost.Multiply(len(c.server.replica.GetSigners()), voterCost), func() {
 		c.finishQuery(func() (any, error) {
 			return c.server.replica.CertifyStatement(c.session.Context(), params.Statement, params.Signers)
 		})

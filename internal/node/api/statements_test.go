@@ -20,7 +20,7 @@ type hungVoterReplica struct {
 
 func (r hungVoterReplica) CertifyStatement(
 	ctx context.Context, _ protocol.Statement, _ []protocol.Address,
-) ([]protocol.Signature, error) {
+) ([]protocol.BatchSignature, error) {
 	r.requests <- struct{}{}
 	<-ctx.Done()
 	return nil, ctx.Err()

@@ -87,6 +87,37 @@ func TestExternalSignerIsAskedDuringTheWindowOnlyForAComputedRoot(t *testing.T) 
 	})
 }
 
+func TestSignatureThatIsRequestedDuringTheWindowIsServedToNobody(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster, _ := newCheckingCluster(t, 1, 2)
+		n := cluster.nodes[2]
+		signer := &recordingSigner{DigestSigner: n.settings.Signer, node: n}
+		n.restartWith(func(options *Options) { options.Signer = signer })
+		cluster.waitUntilReady(n)
+		pending := protocol.Root{Epoch: 1, Root: getCorrectRoot(1), L2BlockNumber: cluster.domain.EpochEndBlock(1)}
+		pending.ClaimID = protocol.ComputeClaimID(cluster.domain.GenesisHash, []protocol.Hash{{}, pending.Root})
+		key := peerapi.RootKey{Epoch: 1, Root: pending.Root, ClaimID: pending.ClaimID}
+		var proposer sync.WaitGroup
+		defer proposer.Wait()
+		proposer.Go(func() { cluster.resolveRoot(pending.Root, protocol.Hash{}) })
+		require.Eventually(t, func() bool {
+			_, isRequested := signer.resolvedEpochs.Load(cluster.domain.HashRoot(pending))
+			return isRequested
+		}, testTimeout, time.Millisecond)
+
+		// The second list starts with a confirmed epoch, so the voter does not wait for the pending one.
+		for _, keys := range [][]peerapi.RootKey{{key}, {{Root: protocol.Hash{1}}, key}, nil} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			signed, _ := n.roots.SignRoots(ctx, cluster.nodes[0].member.Name, keys)
+			cancel()
+			for _, root := range signed {
+				require.Zero(t, root.Epoch)
+			}
+		}
+		require.Zero(t, n.readSummary().ResolvedEpoch, "the window has ended too early")
+	})
+}
+
 // recordingSigner maps each digest to the resolved epoch of node at its first request.
 type recordingSigner struct {
 	protocol.DigestSigner

@@ -132,7 +132,7 @@ func New(options Options) (*Replica, error) {
 	handlers := r.host.GetPeerHandlers()
 	handlers.SignRoots = r.roots.SignRoots
 	handlers.AddSignatures = r.roots.AddSignatures
-	r.RegisterStatement(stateTopic, r.checkStatement)
+	r.RegisterStatement(certify.StateTopic, r.checkStatement)
 	handlers.SignStatement = r.statements.Sign
 	handlers.GetGovernance = r.governance.getActions
 	peerapi.Register(r.server, pki.RoleReplica, handlers)

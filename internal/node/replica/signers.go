@@ -151,7 +151,7 @@ func (r *Replica) certifySigners(
 		if err != nil {
 			return nil, fmt.Errorf("request the proof of key from %q: %w", member.Name, err)
 		}
-		signed.Signatures = []protocol.Signature{proof}
+		signed.Signatures = []protocol.Signature{proof.Signature}
 	}
 	signed.Signatures, err = r.statements.Collect(ctx, outgoing, signersTopic, encodeSignerChange(signed))
 	return signed, err

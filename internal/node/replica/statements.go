@@ -6,28 +6,26 @@ import (
 	"fmt"
 	"time"
 
+	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
-const (
-	stateTopic = "state"
-	// stateTimeout bounds the wait for voters that are cut off.
-	stateTimeout = 3 * time.Second
-)
+// stateTimeout bounds the wait for voters that are cut off.
+const stateTimeout = 3 * time.Second
 
 // CertifyStatement returns the signatures of a majority of signers, which are those that the caller has pinned. The
 // statement must be valid.
 func (r *Replica) CertifyStatement(
 	ctx context.Context, statement protocol.Statement, signers []protocol.Address,
-) ([]protocol.Signature, error) {
+) ([]protocol.BatchSignature, error) {
 	payload, err := json.Marshal(statement)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, stateTimeout)
 	defer cancel()
-	signatures, err := r.statements.CollectFrom(ctx, r.host.GetState().Members, signers, stateTopic, payload)
+	signatures, err := r.statements.CollectFrom(ctx, r.host.GetState().Members, signers, certify.StateTopic, payload)
 	if err != nil { // A refusal can name a peer's address.
 		return nil, protocol.Errorf(protocol.ReasonNoQuorum,
 			"no majority of the %d requested signers has confirmed and signed the statement", len(signers))
@@ -47,7 +45,8 @@ func (r *Replica) checkStatement(ctx context.Context, payload []byte) (protocol.
 	summary, _ := r.Watch()
 	own := protocol.DescribeBridge(summary.Bridge)
 	err := r.ReadArchive(func(archive tournament.Archive) {
-		first, limit := requested.First, int(min(requested.Count, protocol.MaxBatchReleaseCount))
+		// A limit of 0 would read a whole page, for which the caller is not charged.
+		first, limit := requested.First, int(max(1, min(requested.Count, protocol.MaxBatchReleaseCount)))
 		switch requested.Subject {
 		case protocol.SubjectDeposits:
 			own = protocol.DescribeDeposits(first, archive.GetDeposits(first, limit).Items)

@@ -27,8 +27,7 @@ func TestVotersSignOnlyAStatementThatIsTrueNow(t *testing.T) {
 			statement.Nonce = protocol.Hash{7}
 			signatures, err := leader.CertifyStatement(t.Context(), statement, signers)
 			if err == nil {
-				valid := protocol.SelectMajority(c.domain.HashStatement(statement), signatures, signers)
-				require.Len(t, valid, protocol.Majority(len(signers)))
+				require.NoError(t, c.domain.VerifyStatement(statement, signatures, signers))
 			}
 			return err
 		}
@@ -81,9 +80,10 @@ func TestFloodOfStatementsLeavesSlowSignersToRootsAndServesEveryCaller(t *testin
 		startTime := time.Now()
 		for range callerCount {
 			callers.Go(func() {
-				for statement := protocol.DescribeDeposits(1, nil); !isStopped.Load(); {
+				for statement := protocol.DescribeDeposits(1<<20, nil); !isStopped.Load(); {
 					_, _ = rand.Read(statement.Nonce[:])
-					if _, err := n.CertifyStatement(t.Context(), statement, n.GetSigners()); err != nil {
+					signatures, err := n.CertifyStatement(t.Context(), statement, n.GetSigners())
+					if err != nil || cluster.domain.VerifyStatement(statement, signatures, n.GetSigners()) != nil {
 						failureCount.Add(1)
 					}
 				}

@@ -120,7 +120,9 @@ func (c *Client) GetGovernance(ctx context.Context) (history []protocol.Governan
 }
 
 // SignStatement returns the peer's signature for a statement.
-func (c *Client) SignStatement(ctx context.Context, topic string, payload []byte) (protocol.Signature, error) {
+func (c *Client) SignStatement(ctx context.Context, topic string, payload []byte) (protocol.BatchSignature, error) {
 	answer, err := c.stub.SignStatement(ctx, &peerpb.Statement{Topic: topic, Payload: payload})
-	return decodeSignature(answer.GetSignature()), err
+	path := protocol.BytesToHashes(answer.GetPath())
+	path = path[:min(len(path), protocol.MaxBatchDepth)]
+	return protocol.BatchSignature{Signature: decodeSignature(answer.GetSignature()), Path: path}, err
 }

@@ -20,7 +20,7 @@ type Handlers struct {
 	SendPatch     func(ctx context.Context, caller string, request SnapshotRequest, stream io.ReadWriteCloser) error
 	SignRoots     func(ctx context.Context, caller string, keys []RootKey) ([]SignedRoot, error)
 	AddSignatures func(caller string, roots []SignedRoot)
-	SignStatement func(ctx context.Context, topic string, payload []byte) (protocol.Signature, error)
+	SignStatement func(ctx context.Context, topic string, payload []byte) (protocol.BatchSignature, error)
 	GetGovernance func() []protocol.GovernanceRecord
 	// FindRollback answers the handshake of a caller whose certificate is revoked. It must change no state.
 	FindRollback func(caller string, request HandshakeRequest) HandshakeResponse
@@ -114,8 +114,8 @@ func (s signingServer) PushRoots(ctx context.Context, request *peerpb.Roots) (*p
 func (s signingServer) SignStatement(
 	ctx context.Context, request *peerpb.Statement,
 ) (*peerpb.SignStatementResponse, error) {
-	signature, err := s.handlers.SignStatement(ctx, request.GetTopic(), request.GetPayload())
-	return &peerpb.SignStatementResponse{Signature: signature[:]}, err
+	signed, err := s.handlers.SignStatement(ctx, request.GetTopic(), request.GetPayload())
+	return &peerpb.SignStatementResponse{Signature: signed.Signature[:], Path: protocol.HashesToBytes(signed.Path)}, err
 }
 
 func (s signingServer) GetGovernance(context.Context, *peerpb.GovernanceRequest) (*peerpb.GovernanceHistory, error) {

@@ -44,8 +44,10 @@ func newMeteredSigner(options Options, fileName string) *meteredSigner {
 	}
 }
 
-func (m *meteredSigner) isLocal() bool {
-	_, isLocal := m.signer.(*protocol.Signer)
+func (m *meteredSigner) isLocal() bool { return isLocalKey(m.signer) }
+
+func isLocalKey(signer protocol.DigestSigner) bool {
+	_, isLocal := signer.(*protocol.Signer)
 	return isLocal
 }
 

@@ -38,6 +38,10 @@ type Options struct {
 	FS      vfs.FS
 }
 
+// StateTopic is the topic of a protocol.Statement. Only its signatures may have a path, because the contracts and the
+// log accept none.
+const StateTopic = "state"
+
 // Check returns the digest of a statement that this replica has found to be true. It may block until ctx ends.
 type Check = func(ctx context.Context, payload []byte) (protocol.Hash, error)
 
@@ -47,6 +51,8 @@ type Statements struct {
 	// checks and signFuncs have the topic as their key. They are not modified once the replica runs.
 	checks    map[string]Check
 	signFuncs map[string]signFunc
+	// batchSigner signs the statements of StateTopic with an external key.
+	batchSigner *batchSigner
 }
 
 // signFunc signs the digest that a Check has returned for payload.
@@ -54,7 +60,10 @@ type signFunc = func(ctx context.Context, payload []byte, digest protocol.Hash) 
 
 // NewStatements returns a collector without topics.
 func NewStatements(options Options) *Statements {
-	return &Statements{options: options, checks: map[string]Check{}, signFuncs: map[string]signFunc{}}
+	return &Statements{
+		options: options, checks: map[string]Check{}, signFuncs: map[string]signFunc{},
+		batchSigner: newBatchSigner(options),
+	}
 }
 
 // Register adds a topic. It must not be called once the replica runs.
@@ -69,12 +78,15 @@ func (s *Statements) Register(topic string, check Check) {
 }
 
 // Sign returns this replica's signature if the statement passes its topic's check.
-func (s *Statements) Sign(ctx context.Context, topic string, payload []byte) (protocol.Signature, error) {
+func (s *Statements) Sign(ctx context.Context, topic string, payload []byte) (protocol.BatchSignature, error) {
 	digest, err := s.checkStatement(ctx, topic, payload)
 	if err != nil {
-		return protocol.Signature{}, err
+		return protocol.BatchSignature{}, err
+	} else if topic == StateTopic && !isLocalKey(s.options.Signer) {
+		return s.batchSigner.signDigest(ctx, digest)
 	}
-	return s.signFuncs[topic](ctx, payload, digest)
+	signature, err := s.signFuncs[topic](ctx, payload, digest)
+	return protocol.BatchSignature{Signature: signature}, err
 }
 
 func (s *Statements) checkStatement(ctx context.Context, topic string, payload []byte) (protocol.Hash, error) {
@@ -87,6 +99,7 @@ func (s *Statements) checkStatement(ctx context.Context, topic string, payload [
 
 // Collect checks a statement and asks each voter of members once. It returns as soon as it has verified a majority's
 // signatures. Otherwise it returns no_quorum with each refusal, once all voters have answered or ctx has ended.
+// topic must not be StateTopic.
 func (s *Statements) Collect(
 	ctx context.Context, members *membership.Record, topic string, payload []byte,
 ) ([]protocol.Signature, error) {
@@ -94,14 +107,19 @@ func (s *Statements) Collect(
 	for _, id := range members.VoterIDs {
 		signers = append(signers, members.FindMember(id).Signer)
 	}
-	return s.CollectFrom(ctx, members, signers, topic, payload)
+	collected, err := s.CollectFrom(ctx, members, signers, topic, payload)
+	var signatures []protocol.Signature
+	for _, signed := range collected {
+		signatures = append(signatures, signed.Signature)
+	}
+	return signatures, err
 }
 
 // CollectFrom is Collect for a majority of signers. It asks only the voters among them, so it also serves a verifier
 // that has pinned an earlier set.
 func (s *Statements) CollectFrom(
 	ctx context.Context, members *membership.Record, signers []protocol.Address, topic string, payload []byte,
-) ([]protocol.Signature, error) {
+) ([]protocol.BatchSignature, error) {
 	digest, err := s.checkStatement(ctx, topic, payload)
 	if err != nil {
 		return nil, err
@@ -109,7 +127,7 @@ func (s *Statements) CollectFrom(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
-		signature protocol.Signature
+		signature protocol.BatchSignature
 		err       error
 	}
 	answers := make(chan answer, len(members.VoterIDs))
@@ -121,17 +139,22 @@ func (s *Statements) CollectFrom(
 		}
 		requestCount++
 		go func() {
-			signature, err := s.RequestSignature(ctx, voter.Name, topic, payload)
+			signed, err := s.RequestSignature(ctx, voter.Name, topic, payload)
+			if topic != StateTopic {
+				signed.Path = nil
+			}
 			if err == nil {
-				err = checkSignedBy(voter.Signer, digest, signature)
+				signedDigest := s.options.State.Domain().HashBatch(digest, signed.Path)
+				err = checkSignedBy(voter.Signer, signedDigest, signed.Signature)
 			}
 			if err != nil {
 				err = fmt.Errorf("%s: %w", voter.Name, err)
 			}
-			answers <- answer{signature.Normalize(), err}
+			signed.Signature = signed.Signature.Normalize()
+			answers <- answer{signed, err}
 		}()
 	}
-	var signatures []protocol.Signature
+	var signatures []protocol.BatchSignature
 	var refusals error
 	for range requestCount {
 		next := <-answers
@@ -159,13 +182,13 @@ func checkSignedBy(expected protocol.Address, digest protocol.Hash, signature pr
 // RequestSignature returns one member's signature, unverified.
 func (s *Statements) RequestSignature(
 	ctx context.Context, name, topic string, payload []byte,
-) (protocol.Signature, error) {
+) (protocol.BatchSignature, error) {
 	if name == s.options.Name {
 		return s.Sign(ctx, topic, payload)
 	}
 	client := s.options.Peers.GetClient(membership.ComputeID(name))
 	if client == nil {
-		return protocol.Signature{}, errors.New("not connected")
+		return protocol.BatchSignature{}, errors.New("not connected")
 	}
 	return client.SignStatement(ctx, topic, payload)
 }

@@ -1071,8 +1071,10 @@ func (x *Statement) GetPayload() []byte {
 }
 
 type SignStatementResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signature     []byte                 `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Signature []byte                 `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The concatenated hashes of protocol.BatchSignature.Path.
+	Path          []byte `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1112,13 @@ func (*SignStatementResponse) Descriptor() ([]byte, []int) {
 func (x *SignStatementResponse) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *SignStatementResponse) GetPath() []byte {
+	if x != nil {
+		return x.Path
 	}
 	return nil
 }
@@ -1286,9 +1295,10 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x11PushRootsResponse\";\n" +
 	"\tStatement\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"5\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"I\n" +
 	"\x15SignStatementResponse\x12\x1c\n" +
-	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x13\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\x13\n" +
 	"\x11GovernanceRequest\"-\n" +
 	"\x11GovernanceHistory\x12\x18\n" +
 	"\aactions\x18\x01 \x01(\fR\aactions2\xed\x04\n" +
