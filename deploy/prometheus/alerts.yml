@@ -351,7 +351,7 @@ groups:
         expr: arbiter_finalizer_balance_ether < 0.2 or arbiter_finalizer_daily_fee_ratio > 0.8
         labels: {severity: warning}
         annotations:
-          summary: "Finalizer {{ $labels.instance }} has less than 0.2 ETH, or has spent 80% of daily_fee_limit."
+          summary: "Finalizer {{ $labels.instance }} has less than 0.2 ETH, or has spent 80% of its allowance for fees."
       - alert: ArbiterFinalizerBacklog
         expr: sum by (instance) (arbiter_finalizer_withdrawals{stage=~"unproven|payable"}) > 0
         for: 1h

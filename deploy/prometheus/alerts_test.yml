@@ -581,9 +581,9 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "Finalizer a has less than 0.2 ETH, or has spent 80% of daily_fee_limit."}
+            exp_annotations: {summary: "Finalizer a has less than 0.2 ETH, or has spent 80% of its allowance for fees."}
           - exp_labels: {severity: warning, instance: b}
-            exp_annotations: {summary: "Finalizer b has less than 0.2 ETH, or has spent 80% of daily_fee_limit."}
+            exp_annotations: {summary: "Finalizer b has less than 0.2 ETH, or has spent 80% of its allowance for fees."}
       - {alertname: ArbiterFinalizerBacklog, eval_time: 65m}
       - alertname: ArbiterFinalizerBacklog
         eval_time: 75m

@@ -30,7 +30,7 @@ type Config struct {
 	MinValue      config.Amount   `toml:"min_value" comment:"A withdrawal of less ETH is left to its user, unless tokens lists its token."`
 	GasPerBlock   uint64          `toml:"gas_per_block" comment:"Most gas to plan for one L1 block. Half of the block's gas limit also caps it."`
 	MaxFeePerGas  config.Amount   `toml:"max_fee_per_gas" comment:"Highest price of one unit of gas. Above it, the finalizer waits."`
-	DailyFeeLimit config.Amount   `toml:"daily_fee_limit" comment:"Size of the allowance for fees, which refills by this amount each day."`
+	DailyFeeLimit config.Amount   `toml:"daily_fee_limit" comment:"Most fees in any 24 hours. Half of it is available at once, and that allowance refills in a day."`
 	GracePeriod   config.Duration `toml:"grace_period" comment:"Further wait before the payment of a withdrawal that its user has proven too, and so may be about to finalize."`
 	PollInterval  config.Duration `toml:"poll_interval" comment:"Time between requests for the latest L1 block. Keep it well below L1's block time."`
 	StallTimeout  config.Duration `toml:"stall_timeout" comment:"Time without progress on waiting work after which the finalizer is not ready."`

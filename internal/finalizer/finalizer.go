@@ -201,8 +201,7 @@ func (f *finalizer) readHead(ctx context.Context) (isNew bool, _ error) {
 		return false, err
 	}
 	isPaused, pauseError := contracts.AtBlock(head.Number).IsPaused(ctx)
-	feeError := f.spending.followHead(ctx, contracts.Client, f.queue.caller, head,
-		protocol.Amount(f.config.DailyFeeLimit))
+	feeError := f.spending.followHead(ctx, contracts.Client, f.queue.caller, head, f.config.getAllowance())
 	if err := errors.Join(pauseError, feeError); err != nil {
 		return false, err
 	}
@@ -250,7 +249,7 @@ func (f *finalizer) sendBatches(ctx context.Context) error {
 }
 
 func (f *finalizer) getReserve() protocol.Amount {
-	return f.spending.getReserve(protocol.Amount(f.config.DailyFeeLimit))
+	return f.spending.getReserve(f.config.getAllowance())
 }
 
 func (f *finalizer) checkStall() error {

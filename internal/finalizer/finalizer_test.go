@@ -315,47 +315,57 @@ func TestUserWhoHasProvenAWithdrawalGetsTimeToFinalizeIt(t *testing.T) {
 }
 
 func TestDailyFeeLimitHoldsAcrossRestartsUntilTheNextDay(t *testing.T) {
-	f, withdrawals, limit := startFeeLimitFixture(t)
+	f, withdrawals, allowance := startFeeLimitFixture(t)
 	var err error
 	directory := t.TempDir()
 	var instance *finalizer.Finalizer
 	for blockCount := 0; err == nil; blockCount++ {
 		require.Less(t, blockCount, 30)
-		instance = f.newFinalizer(f.keys[0], func(c *finalizer.Config) {
-			c.DataDir, c.DailyFeeLimit = config.Path(directory), config.Amount(limit)
-		})
+		instance = f.newLimitedFinalizer(allowance, directory)
 		err = f.runRounds(instance)
 		f.chain.IncludePending()
 	}
 	require.ErrorContains(t, err, "daily_fee_limit")
 	spent := l1test.Ether.Sub(f.chain.GetBalance(f.keys[0].Address()))
-	require.LessOrEqual(t, spent.Cmp(limit), 0, "spent %s of %s", spent, limit)
+	require.LessOrEqual(t, spent.Cmp(allowance), 0, "spent %s of %s", spent, allowance)
 	require.Greater(t, f.readMetric(instance, "daily_fee_ratio", ""), 0.5)
 	require.False(t, f.isFinalized(withdrawals[len(withdrawals)-1]))
 
 	nonce := f.getNonce(f.keys[0])
 	f.advanceTime(secondsPerDay)
-	_ = f.runRounds(instance) // The new day's limit does not cover the whole plan either.
+	_ = f.runRounds(instance) // The new day's allowance does not cover the whole plan either.
 	f.chain.IncludePending()
 	require.Greater(t, f.getNonce(f.keys[0]), nonce)
 }
 
-// startFeeLimitFixture returns a backlog that needs about twice the limit.
-func startFeeLimitFixture(t *testing.T) (f *fixture, withdrawals []opstack.Withdrawal, limit protocol.Amount) {
+// startFeeLimitFixture returns a backlog that needs about twice the allowance.
+func startFeeLimitFixture(t *testing.T) (f *fixture, withdrawals []opstack.Withdrawal, allowance protocol.Amount) {
 	f = startFixture(t, createBatcher)
 	withdrawals = f.addPayments(40)
 	f.relayEpoch()
+	return f, withdrawals, f.computeAllowance()
+}
+
+// computeAllowance lets the base fee fall, and returns the price of 15,000,000 gas.
+func (f *fixture) computeAllowance() protocol.Amount {
 	fees, err := f.Client.SuggestFees(f.ctx, f.getHead())
-	require.NoError(t, err)
+	require.NoError(f.t, err)
 	for f.getHead().BaseFee.Int64() > fees.Tip.Int64()/10 {
 		f.chain.IncludePending()
 	}
-	return f, withdrawals, l1.ToAmount(new(big.Int).Mul(fees.Tip, big.NewInt(15_000_000)))
+	return l1.ToAmount(new(big.Int).Mul(fees.Tip, big.NewInt(15_000_000)))
+}
+
+func (f *fixture) newLimitedFinalizer(allowance protocol.Amount, directory string) *finalizer.Finalizer {
+	return f.newFinalizer(f.keys[0], func(c *finalizer.Config) {
+		dailyLimit, _ := allowance.Add(allowance)
+		c.DataDir, c.DailyFeeLimit = config.Path(directory), config.Amount(dailyLimit)
+	})
 }
 
 // runUntilFeeLimit runs a finalizer with an empty data directory, and returns all that its key has spent.
-func (f *fixture) runUntilFeeLimit(limit protocol.Amount, afterBlock func(index int)) protocol.Amount {
-	instance := f.newFinalizer(f.keys[0], func(c *finalizer.Config) { c.DailyFeeLimit = config.Amount(limit) })
+func (f *fixture) runUntilFeeLimit(allowance protocol.Amount, afterBlock func(index int)) protocol.Amount {
+	instance := f.newLimitedFinalizer(allowance, f.t.TempDir())
 	var err error
 	for index := range 12 {
 		err = f.runRounds(instance)
@@ -367,26 +377,63 @@ func (f *fixture) runUntilFeeLimit(limit protocol.Amount, afterBlock func(index 
 }
 
 func TestDailyFeeLimitHoldsAcrossAReorganization(t *testing.T) {
-	f, _, limit := startFeeLimitFixture(t)
+	f, _, allowance := startFeeLimitFixture(t)
 	start := f.getHead().Number.Uint64()
-	spent := f.runUntilFeeLimit(limit, func(index int) {
+	spent := f.runUntilFeeLimit(allowance, func(index int) {
 		if index == 1 {
 			require.NoError(t, f.chain.RewindToBlock(f.ctx, start))
 		}
 	})
 	require.False(t, spent.IsZero())
-	require.LessOrEqual(t, spent.Cmp(limit), 0, "spent %s of %s", spent, limit)
+	require.LessOrEqual(t, spent.Cmp(allowance), 0, "spent %s of %s", spent, allowance)
 }
 
 func TestDailyFeeLimitHoldsAfterTheLossOfTheDataDirectory(t *testing.T) {
-	f, _, limit := startFeeLimitFixture(t)
-	require.LessOrEqual(t, f.runUntilFeeLimit(limit, func(int) {}).Cmp(limit), 0)
+	f, _, allowance := startFeeLimitFixture(t)
+	require.LessOrEqual(t, f.runUntilFeeLimit(allowance, func(int) {}).Cmp(allowance), 0)
 	for _, idleBlockCount := range []int{0, finalizer.ReplayedBlockCount} {
 		for range idleBlockCount {
 			f.chain.IncludePending()
 		}
-		spent := f.runUntilFeeLimit(limit, func(int) {})
-		require.LessOrEqual(t, spent.Cmp(limit), 0, "spent %s of %s", spent, limit)
+		spent := f.runUntilFeeLimit(allowance, func(int) {})
+		require.LessOrEqual(t, spent.Cmp(allowance), 0, "spent %s of %s", spent, allowance)
+	}
+}
+
+func TestNoPeriodOf24HoursCostsMoreThanTheDailyFeeLimit(t *testing.T) {
+	const stepCount, stepSeconds = 2, secondsPerDay/2 - 1000
+	for name, losesRecord := range map[string]bool{"saved": false, "lost": true} {
+		t.Run(name, func(t *testing.T) {
+			f, _, allowance := startFeeLimitFixture(t)
+			f.addPayments(40)
+			f.relayEpoch()
+			directory := t.TempDir()
+			for step := range stepCount + 1 {
+				if step > 0 {
+					f.advanceTime(stepSeconds)
+				}
+				if losesRecord {
+					directory = t.TempDir()
+				}
+				instance := f.newLimitedFinalizer(allowance, directory)
+				start := f.getHead().Number.Uint64()
+				for index := range 4 {
+					_ = f.runRounds(instance) // It fails once the allowance is used up.
+					f.chain.IncludePending()
+					if index == 1 && step == 0 {
+						require.NoError(t, f.chain.RewindToBlock(f.ctx, start))
+					}
+				}
+				require.NoError(t, instance.SaveProgress())
+				for range finalizer.ReplayedBlockCount {
+					f.chain.IncludePending()
+				}
+			}
+			spent := l1test.Ether.Sub(f.chain.GetBalance(f.keys[0].Address()))
+			dailyLimit, _ := allowance.Add(allowance)
+			require.LessOrEqual(t, spent.Cmp(dailyLimit), 0, "spent %s of %s", spent, dailyLimit)
+			require.True(t, losesRecord || spent.Cmp(allowance) > 0, "spent only %s of %s", spent, dailyLimit)
+		})
 	}
 }
 

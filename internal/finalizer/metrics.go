@@ -40,7 +40,7 @@ func (f *finalizer) recordMetrics() {
 		f.metrics.withdrawals.WithLabelValues(string(name)).Set(float64(counts[name]))
 	}
 	f.metrics.balance.Set(convertToEther(f.spending.Balance))
-	f.metrics.feeFraction.Set(convertToEther(f.spending.Fees) / convertToEther(protocol.Amount(f.config.DailyFeeLimit)))
+	f.metrics.feeFraction.Set(convertToEther(f.spending.Fees) / convertToEther(f.config.getAllowance()))
 }
 
 func convertToEther(amount protocol.Amount) float64 {
