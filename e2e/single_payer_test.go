@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
@@ -162,4 +164,30 @@ func TestSuccessorKeepsThePayerOfItsChain(t *testing.T) {
 	h.editNetwork(func(network *config.Network) { network.Portal = protocol.Address{1} })
 	require.Contains(t, runFailingArbiter(t, newInitArguments(withBridges, t.TempDir(), "")...), "pass --l1-chain-id")
 	runArbiter(t, newInitArguments(withBridges, t.TempDir(), vaultFlags)...)
+}
+
+func TestSuccessorOfSeveralHostsNeedsToKnowThePayer(t *testing.T) {
+	old := t.TempDir()
+	runArbiter(t, "init", "--dir", old, "--hosts", "a.example,b.example,c.example")
+	loaded, err := deployment.Load(old)
+	require.NoError(t, err)
+	newInitArguments := func(flags string) []string {
+		return strings.Fields(fmt.Sprintf("init --dir %s --anchor-block 0 --anchor-root %s %s",
+			t.TempDir(), loaded.Domain.GenesisRoot, flags))
+	}
+	withConfig := "--chain-config " + loaded.GetInstances(deployment.Rollup)[0].GetConfigPath()
+	withVault := withConfig + " --l1-chain-id 1337 --l1-url http://127.0.0.1:1" // init sends no request to it.
+	assert.Contains(t, runFailingArbiter(t, newInitArguments(withVault)...), "omit --l1-chain-id")
+	runArbiter(t, newInitArguments(withConfig)...)
+
+	// The fourth release's manual adds the portal of a deployment with a custodian to network.toml.
+	network := loaded.GetNetwork()
+	network.Portal = protocol.Address{1}
+	require.NoError(t, config.Save(loaded.GetNetworkPath(), "With a portal.", network))
+	assert.Contains(t, runFailingArbiter(t, newInitArguments(withConfig)...), "pass --l1-chain-id")
+	assert.Contains(t, runFailingArbiter(t, newInitArguments("")...), "requires --chain-config")
+	runArbiter(t, newInitArguments(withVault)...)
+
+	require.NoError(t, os.Remove(loaded.GetNetworkPath()))
+	assert.Contains(t, runFailingArbiter(t, newInitArguments(withConfig)...), "shows who pays")
 }

@@ -143,11 +143,14 @@ func checkAnchorFlags(command *cli.Command) error {
 	if command.IsSet("anchor-block") != command.IsSet("anchor-root") {
 		return errors.New("--anchor-block and --anchor-root must be given together")
 	}
-	if !command.IsSet("chain-config") {
-		return nil
-	}
-	if !command.IsSet("anchor-root") {
+	switch hasAnchor, hasConfig := command.IsSet("anchor-root"), command.IsSet("chain-config"); {
+	case hasAnchor && !hasConfig:
+		return errors.New("--anchor-block requires --chain-config, which shows who pays the chain's withdrawals, " +
+			"or --rollup-urls")
+	case hasConfig && !hasAnchor:
 		return errors.New("--chain-config requires --anchor-block and --anchor-root")
+	case !hasConfig:
+		return nil
 	}
 	return cliutil.RejectFlags(command, "--chain-config", "accounts", "tx-per-block", "seed")
 }

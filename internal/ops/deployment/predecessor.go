@@ -26,21 +26,34 @@ func (o *Options) ContinueChain(path string) error {
 	if err != nil {
 		return err
 	}
-	// Only this file names the portal of a deployment with a custodian.
-	networkPath := filepath.Join(filepath.Dir(path), "..", config.NetworkFileName)
-	network, err := config.LoadNetwork(networkPath)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	hasPortal := predecessor.Vault != nil
+	if !hasPortal { // Only network.toml names the portal of a deployment with a custodian.
+		network, err := findNetwork(path, predecessor.GenesisHash)
+		if err != nil {
+			return err
+		}
+		hasPortal = network.Portal != protocol.Address{}
 	}
-	hasPortal := predecessor.Vault != nil ||
-		(network.GenesisHash == predecessor.GenesisHash && network.Portal != protocol.Address{})
 	switch hasVault := o.Genesis.Vault != nil; {
 	case hasPortal && !hasVault:
 		return errors.New("a portal pays this chain's withdrawals, and a bridge would pay them again: " +
 			"pass --l1-chain-id and --l1-url, and attach the new deployment to that portal")
 	case hasVault && !hasPortal:
-		return fmt.Errorf("bridges pay this chain's withdrawals, because neither its genesis nor %s names a portal, "+
-			"and a portal would pay them again: omit --l1-chain-id and --l1-url", networkPath)
+		return errors.New("bridges pay this chain's withdrawals, because neither its genesis nor its network.toml " +
+			"names a portal, and a portal would pay them again: omit --l1-chain-id and --l1-url")
 	}
 	return nil
+}
+
+// findNetwork returns the nearest network file of genesisHash in the directories above path.
+func findNetwork(path string, genesisHash protocol.Hash) (config.Network, error) {
+	child, err := filepath.Abs(path)
+	for ; err == nil && filepath.Dir(child) != child; child = filepath.Dir(child) {
+		network, err := config.LoadNetwork(filepath.Join(filepath.Dir(child), config.NetworkFileName))
+		if !errors.Is(err, fs.ErrNotExist) && (err != nil || network.GenesisHash == genesisHash) {
+			return network, err
+		}
+	}
+	return config.Network{}, errors.Join(err, fmt.Errorf("no directory above %s has the %s of its deployment, which "+
+		"shows who pays the withdrawals: pass the file in the old directory of init", path, config.NetworkFileName))
 }

@@ -14,6 +14,7 @@ import (
 	"arbiter/internal/harness/bench/measure"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
+	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -91,6 +92,7 @@ func (o *Options) produceEarlierBlocks(ctx context.Context, directory string) er
 		os.Rename(filepath.Join(node.GetDataDirectory(), storeName), filepath.Join(directory, storeName)),
 		os.Rename(node.GetConfigPath(), filepath.Join(directory, chainConfigName)),
 		os.Rename(genesisPath, filepath.Join(directory, genesisName)),
+		os.Rename(network.GetNetworkPath(), filepath.Join(directory, config.NetworkFileName)),
 		os.WriteFile(filepath.Join(directory, genesisRootName), []byte(network.Domain.GenesisRoot.Hex()), 0o600))
 }
 
