@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/bridge"
+	"arbiter/internal/bridge/withdrawal"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/node"
 	"arbiter/internal/ops/deployment"
@@ -42,6 +43,7 @@ func TestStoredDeploymentThatArbiter2RestoredUpgradesAllAtOnce(t *testing.T) {
 	u.upgradeStoppedDeployment()
 	u.requireStoredDeploymentWorks()
 	u.runCommand("roots 1 --network .")
+	require.Contains(t, u.runCommand("audit --network ."), "no checkpoints link it")
 }
 
 // requireStoredDeploymentWorks requires that nothing is lost or paid twice, also after the loss of a rollup node.
@@ -118,7 +120,11 @@ func TestStoredDataOfArbiter1OpensInEveryService(t *testing.T) {
 // waitForClaimOutcome repeats a claim only while the bridges are starting.
 func (u *upgrader) waitForClaimOutcome(hash protocol.Hash, expected protocol.Reason) {
 	u.t.Helper()
-	user := u.connectUser()
+	u.waitForOutcomeOf(u.connectUser(), hash, expected)
+}
+
+func (u *upgrader) waitForOutcomeOf(user *withdrawal.Client, hash protocol.Hash, expected protocol.Reason) {
+	u.t.Helper()
 	u.waitUntil(func() bool {
 		_, err := user.Claim(u.ctx, hash)
 		require.Error(u.t, err)
@@ -143,6 +149,13 @@ func TestStoredDeploymentOfArbiter1GainsFollowersAndABridge(t *testing.T) {
 	u.reloadManifest()
 	second := u.running["bridge-2"]
 	u.waitUntil(func() bool { return u.getSummary().PendingChangeCount == 0 })
+	network, err := config.LoadNetwork(u.directory)
+	require.NoError(t, err)
+	network.BridgeURL, network.BridgeURLs = second.GetRPCURL(), nil
+	secondUser, err := withdrawal.Connect(u.ctx, network)
+	require.NoError(t, err)
+	defer secondUser.Close()
+	u.waitForOutcomeOf(secondUser, u.withdrawals[1], protocol.ReasonRecordIncomplete)
 	require.Error(t, second.CheckReadiness(u.ctx))
 
 	require.NoError(t, first.Stop())
@@ -162,6 +175,7 @@ func TestStoredDeploymentOfArbiter1GainsFollowersAndABridge(t *testing.T) {
 	}
 	for _, hash := range u.withdrawals {
 		u.waitForClaimOutcome(hash, protocol.ReasonAlreadyReleased)
+		u.waitForOutcomeOf(secondUser, hash, protocol.ReasonAlreadyReleased)
 	}
 
 	for _, replica := range u.GetProcesses(deployment.Node)[1:] {

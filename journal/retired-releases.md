@@ -45,9 +45,9 @@ So no test starts a replica on the very inode that release 1, 2 or 3 wrote. `dat
 | `TestUpgradeWritesEverySettingOfANewDeployment` from release 2 | It starts from release 4, and the stored deployment of release 2 gets the same comparison |
 | `TestL1DeploymentOfTheSecondReleaseUpgradesUnderLoad` | `TestRollingUpgradeWithL1DuringDisputes` from release 4, and `TestStoredContractsOfArbiter2GetANewRelayUnderLoad` |
 | `TestDataOfTheFirstReleaseOpensInEveryService` | `TestStoredDataOfArbiter1OpensInEveryService`, which also compares each list with the old answers |
-| `TestBridgeOfTheFirstReleaseMigratesAndIsImported`, `TestRollupNodeOfTheFirstReleaseGainsFollowers`, `TestUpgradeNamesWhatADeploymentOfTheFirstReleaseLacks` | `TestStoredDeploymentOfArbiter1GainsFollowersAndABridge`. It checks that the new bridge is not ready before the import, but sends no claim to that bridge alone |
+| `TestBridgeOfTheFirstReleaseMigratesAndIsImported`, `TestRollupNodeOfTheFirstReleaseGainsFollowers`, `TestUpgradeNamesWhatADeploymentOfTheFirstReleaseLacks` | `TestStoredDeploymentOfArbiter1GainsFollowersAndABridge`. The [review](payer-review.md) restored the claims to the new bridge alone |
 | `TestRollupGroupOfTheSecondReleaseKeepsItsChain` | In the archives of releases 2 and 3, one node has missed a withdrawal, which must be paid once. A node is then killed |
-| `TestClusterThatTheSecondReleaseRestoredUpgradesAllAtOnce` | `TestStoredDeploymentThatArbiter2RestoredUpgradesAllAtOnce`. It lacks the audit of the running old cluster |
+| `TestClusterThatTheSecondReleaseRestoredUpgradesAllAtOnce` | `TestStoredDeploymentThatArbiter2RestoredUpgradesAllAtOnce`. It audits the upgraded cluster in place of the old one |
 | `TestServerOfAnEarlierReleaseIsUsedWithoutTheToken` | Its subject is gone. The test of a proxy's error still shows that no response reveals the token |
 | `TestRevocationMustKeepTheFallbackWindowUnderVersion2`, `TestDraftRefusesToEndTheFallbackWindowUnderVersion2`, and the expected failure KJ43 | `TestDraftRefusesRuleVersion2` and `TestRevocationIsRefusedUnderRuleVersion2` |
 | `TestSeparateChangeKeepsTheFallbackWindowUnderVersion2`, and the version 2 cases of three other drafts | The same drafts under the latest rules |

@@ -130,3 +130,10 @@ func TestVaultPaysABondAfterTheLossOfMostSignersKeys(t *testing.T) {
 	knownissue.ExpectFailure(t, err != nil && strings.Contains(err.Error(), "InvalidCertificate"),
 		"the remaining signer and the L1 owner can't return a bond")
 }
+
+// Known issue old-withdrawal-result.
+func TestPaymentLongAfterItsProofIsFoundWithoutOldState(t *testing.T) {
+	state := readOldPayment(t, latePaymentBlockCount, false)
+	require.True(t, state.IsFinalized)
+	knownissue.ExpectFailure(t, state.IsPaid == nil, "the result of an old withdrawal is unknown")
+}

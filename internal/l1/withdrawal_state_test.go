@@ -64,16 +64,20 @@ func TestWithdrawalStateIsNotReadFromANodeThatLags(t *testing.T) {
 	require.ErrorContains(t, err, "the L1 node lags")
 }
 
+const latePaymentBlockCount = 4_321_000
+
+var paidState = l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)}
+
 func TestPaymentOfYearsAgoIsFoundFromTheTimeOfItsProof(t *testing.T) {
-	requireOldPaymentIsFound(t, 0, false)
+	require.Equal(t, paidState, readOldPayment(t, 0, false))
 }
 
 func TestPaymentLongAfterItsProofIsFoundInOldState(t *testing.T) {
-	requireOldPaymentIsFound(t, 4_321_000, true)
+	require.Equal(t, paidState, readOldPayment(t, latePaymentBlockCount, true))
 }
 
-// requireOldPaymentIsFound uses a node that limits log queries, and shows the payment delayBlockCount blocks later.
-func requireOldPaymentIsFound(t *testing.T, delayBlockCount uint64, hasOldState bool) {
+// readOldPayment uses a node that limits log queries, and shows the payment delayBlockCount blocks later.
+func readOldPayment(t *testing.T, delayBlockCount uint64, hasOldState bool) l1.WithdrawalState {
 	const laterBlockCount, blockSeconds, maxRange, maxQueryCount = 10_000_000, 12, 10_000, 30
 	chain, d := startDeployment(t)
 	withdrawal := opstack.NewWithdrawal(protocol.Address{0xaa}, protocol.NewAmount(1), opstack.SafeGasLimit)
@@ -125,5 +129,5 @@ func requireOldPaymentIsFound(t *testing.T, delayBlockCount uint64, hasOldState 
 	})
 	state, err := contracts.GetWithdrawalState(chain.Context, withdrawal.Hash())
 	require.NoError(t, err)
-	require.Equal(t, l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)}, state)
+	return state
 }
