@@ -22,7 +22,7 @@ replica would return the fastest majority, which after a replacement can always 
 
 The nonce rules out a cache. Without it, a faulty replica could repeat a payout of a cluster that a restore has replaced
 under the same keys. The price is one signature of each voter for each page. A reader asks the replicas 50 ms apart, so that one
-usually suffices. With a KMS, the limit of 20 requests a second applies.
+usually suffices. With a KMS, one signature covers all waiting statements: see the [review](payer-review.md).
 
 ## The end of a pause
 

@@ -13,7 +13,7 @@ reorganization removed counted as a fee, and stopped all payments until midnight
 | **The same, started 32 blocks ago and replayed** | Chosen. Every node has that state. A key whose nonce was 0 then starts with the whole allowance. |
 
 The level that is rebuilt is never below the true one, so any number of losses keeps the bound: in a time T, at most the limit plus T
-times its rate. A period of 24 hours can therefore cost twice the limit, as one around midnight could before. After a loss at the default
+times its rate. A period of 24 hours could therefore cost twice the limit, until the [review](payer-review.md) halved the bucket. After a loss at the default
 limit, 0.0044 ETH is available at once, and the 0.048 ETH that a batch reserves at the highest default fee takes about an hour.
 
 A removed deposit still counts as a fee, but it can only empty the allowance, which starts to refill in the next block.
