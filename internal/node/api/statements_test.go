@@ -36,5 +36,6 @@ func TestStatementsThatWaitForAVoterDelayNoOtherCertificate(t *testing.T) {
 			formatRequest("arbiter_certifyStatement", protocol.DescribeDeposits(1, nil), chain.Replica.GetSigners()))
 	}
 	require.Eventually(t, func() bool { return len(hung.requests) == readerCount }, 30*time.Second, time.Millisecond)
-	require.Equal(t, "null", postMessage(t, url, formatRequest("arbiter_getPayoutCertificate", "0x1")).Get("result").Raw)
+	response := postMessage(t, url, formatRequest("arbiter_getPayoutCertificate", "0x1"))
+	require.Equal(t, "null", response.Get("result").Raw)
 }
