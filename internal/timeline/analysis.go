@@ -105,10 +105,8 @@ func Analyze(input Input) *Timeline {
 func (a *analysis) getExpectedMs() (expectedMs int64, isKnown bool) {
 	usualMs, isKnown := a.UsualMs[a.phase.Name]
 	switch name := a.phase.Name; {
-	case phaseRules[name].isVariable:
+	case phaseRules[name].isVariable || name == PhaseWindow && a.expectsProof():
 		return usualMs, isKnown
-	case name == PhaseWindow && a.IsProven:
-		return usualMs, true
 	case name == PhaseWindow:
 		return a.WindowMs, true
 	case name == PhaseHold:
@@ -117,18 +115,27 @@ func (a *analysis) getExpectedMs() (expectedMs int64, isKnown bool) {
 	return 0, true
 }
 
+// expectsProof reports whether a validity proof has ended the window, or usually does.
+func (a *analysis) expectsProof() bool {
+	_, isUsuallyProven := a.UsualMs[PhaseWindow]
+	return a.IsProven || isUsuallyProven
+}
+
 func (a *analysis) dividePhase() {
 	phase, rule := a.phase, phaseRules[a.phase.Name]
 	expectedMs, isKnown := a.getExpectedMs()
 	a.unassigned, a.delayLeftMs = intervalSet{phase.Interval}, max(0, phase.GetDurationMs()-expectedMs)
+	if slices.Contains(rule.services, ServiceMajority) { // Arbiter time can show that outage within a gap.
+		a.assignOutages(ServiceMajority)
+	}
+	// A gap is no evidence of a delay, nor of the outage of a service that the replica could not reach.
+	a.assignOutages(ServiceRecorder)
 	for _, service := range rule.services {
 		a.assignOutages(service)
 	}
-	// A milestone is observed late after a gap, so that time is no evidence of a delay.
-	a.assignOutages(ServiceRecorder)
-	isProving := phase.Name == PhaseResolution || phase.Name == PhaseWindow && a.IsProven
-	isUsual := (rule.isVariable || isProving) && (!isKnown || a.delayLeftMs <= expectedMs/2)
-	if phase.Name == PhaseWindow && !isProving {
+	isProving := phase.Name == PhaseResolution || phase.Name == PhaseWindow && a.expectsProof()
+	isUsual := (rule.isVariable || isProving) && (!isKnown || a.delayLeftMs <= a.getToleranceMs(phase.Name))
+	if phase.Name == PhaseWindow && !a.IsProven {
 		a.assignDelay(causeKey{kind: CauseProposer}, a.LateClaimMs)
 	}
 	switch {

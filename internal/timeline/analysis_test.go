@@ -24,8 +24,9 @@ const (
 func newInput(delaysMs map[Milestone]int64) Input {
 	record := Record{
 		Epoch: 412, Delivery: Delivery{LastMilestone: Paid, HoldMs: 60 * second}, WindowMs: 600 * second,
-		ParentResolvedUnixMs: 1, UsualMs: map[PhaseName]int64{PhaseBlocks: 99 * second, PhaseFinalization: 0},
+		ParentResolvedUnixMs: 1,
 	}
+	record.UsualMs = map[PhaseName]int64{PhaseBlocks: 99 * second, PhaseFinalization: 0}
 	durationsMs := map[Milestone]int64{
 		FirstBlock: second, LastBlock: 99 * second, Deadline: 600 * second, Cleared: 60 * second,
 	}
@@ -183,17 +184,19 @@ func TestUsualVariationAndGapsAreNoDelay(t *testing.T) {
 	result := Analyze(input)
 	assert.Zero(t, result.DelayMs)
 	assert.Contains(t, result.CriticalPath, "no records for 50.0 s")
-	assert.NotContains(t, ComputeUsualDurations(slices.Repeat([]*Record{&input.Record}, 2)), PhaseBlocks)
-	assert.Equal(t, 99*second, ComputeUsualDurations(slices.Repeat([]*Record{&input.Record}, 3))[PhaseBlocks])
+	assert.NotContains(t, ComputeUsualDurations(slices.Repeat([]*Record{&input.Record}, 2)).UsualMs, PhaseBlocks)
+	assert.Equal(t, 99*second, ComputeUsualDurations(slices.Repeat([]*Record{&input.Record}, 3)).UsualMs[PhaseBlocks])
 }
 
 func TestValidityProofIsLateOnlyBeyondItsUsualTime(t *testing.T) {
 	input := newInput(map[Milestone]int64{Deadline: -580 * second})
 	input.IsProven = true
 	input.addTask("w1", tasklog.KindLeaf, 0, -600, -600, -580, 1)
-	assert.Equal(t, Cause{CauseComputation, "w1", 20 * second}, Analyze(input).Cause)
+	assert.Equal(t, CauseNone, Analyze(input).Cause.Kind, "the first proofs")
 	input.UsualMs[PhaseWindow] = 18 * second
 	assert.Equal(t, CauseNone, Analyze(input).Cause.Kind)
+	input.UsualMs[PhaseWindow] = 5 * second
+	assert.Equal(t, Cause{CauseComputation, "w1", 15 * second}, Analyze(input).Cause)
 }
 
 func TestOpenEpochIsExplainedSoFar(t *testing.T) {
@@ -266,4 +269,51 @@ func TestFleetComesFromThePlanningExecutor(t *testing.T) {
 			standby[0], planned[0], {Name: "e3", IsExecutor: true, State: StateUnreachable}, planned[1], planned[2],
 		},
 	}, fleet)
+}
+
+func TestOmittedTasksAreNoEvidenceOfAnIdleProver(t *testing.T) {
+	input := newInput(map[Milestone]int64{Resolved: 100 * second})
+	input.OmittedTaskCount = 9
+	assert.Equal(t, CauseComputation, Analyze(input).Cause.Kind)
+	input.addTask("w1", tasklog.KindLeaf, 0, 0, 0, 10, 0.1)
+	result := Analyze(input)
+	assert.Equal(t, Cause{CauseSlowWorker, "w1", 90 * second}, result.Cause)
+	assert.Contains(t, result.CriticalPath, "9 of its tasks have no record")
+}
+
+// newForgedInput has count disjoint waits for a slot, and as many tasks that each span all of them.
+func newForgedInput(count int) Input {
+	input := newInput(map[Milestone]int64{Resolved: 100 * second})
+	for index := range count {
+		task := input.addTask("w", tasklog.KindLeaf, 0, 0, 0, 0, 1)
+		task.ShiftTimes(time.Duration(4*index+2) * time.Millisecond)
+		task.ReadyAt, task.Outcome = task.ReadyAt.Add(-2*time.Millisecond), tasklog.OutcomeFailed
+	}
+	for range count {
+		input.addTask("w", tasklog.KindLeaf, 0, 0, 0, 99, 0.1).Outcome = tasklog.OutcomeFailed
+	}
+	return input
+}
+
+func BenchmarkAnalyzeForgedTasks(b *testing.B) {
+	for _, count := range []int{2000, 20_000} {
+		input := newForgedInput(count)
+		b.Run(fmt.Sprint(2*count), func(b *testing.B) {
+			for b.Loop() {
+				require.Equal(b, CauseSlowWorker, Analyze(input).Cause.Kind)
+			}
+		})
+	}
+}
+
+func TestIndexAgreesWithSplit(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		intervals := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Interval {
+			start := rapid.Int64Range(0, 100).Draw(t, "start")
+			return Interval{start, start + rapid.Int64Range(0, 30).Draw(t, "duration"), false}
+		}), 1, 9).Draw(t, "intervals")
+		query, set := intervals[0], newIntervalSet(intervals[1:])
+		inside, _ := set.split(intervalSet{query})
+		require.Equal(t, inside.getDuration(), newIntervalIndex(set).getOverlap(query))
+	})
 }

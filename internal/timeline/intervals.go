@@ -3,6 +3,7 @@ package timeline
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -78,4 +79,30 @@ func (s intervalSet) getDurationMs() (sum int64) {
 		sum += interval.GetDurationMs()
 	}
 	return sum
+}
+
+// intervalIndex measures overlaps with a set in logarithmic time, because workers choose the intervals.
+type intervalIndex struct {
+	set intervalSet
+	// sumsMs holds the total duration of the first n intervals at index n.
+	sumsMs []int64
+}
+
+func newIntervalIndex(set intervalSet) intervalIndex {
+	sumsMs := make([]int64, len(set)+1)
+	for index, interval := range set {
+		sumsMs[index+1] = sumsMs[index] + interval.GetDurationMs()
+	}
+	return intervalIndex{set, sumsMs}
+}
+
+func (x intervalIndex) getOverlap(other Interval) time.Duration {
+	sumBefore := func(unixMs int64) int64 {
+		count := sort.Search(len(x.set), func(index int) bool { return x.set[index].StartUnixMs >= unixMs })
+		if count == 0 {
+			return 0
+		}
+		return x.sumsMs[count] - max(0, x.set[count-1].EndUnixMs-unixMs)
+	}
+	return time.Duration(sumBefore(other.EndUnixMs)-sumBefore(other.StartUnixMs)) * time.Millisecond
 }

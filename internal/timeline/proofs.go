@@ -15,29 +15,27 @@ const MinSpeed = 0.5
 // shares holds the relative weight of each cause.
 type shares map[causeKey]float64
 
-// addTask adds to s the time for which a task held a slot within the intervals. computing is the cause of its work.
-func (a *analysis) addTask(s shares, task *tasklog.Record, intervals intervalSet, computing causeKey) {
-	first, _ := slices.BinarySearchFunc(intervals, task.StartedAt.UnixMilli(), func(i Interval, startMs int64) int {
-		return cmp.Compare(i.EndUnixMs, startMs)
-	})
-	for _, interval := range intervals[first:] {
-		if interval.StartUnixMs > task.EndedAt.UnixMilli() {
-			break
-		}
-		times := task.DivideTime(interval.getTimes())
-		if times.WaitingForData > 0 { // The data comes from the rollup nodes.
-			wait, _ := intervalSet{interval}.split(intervalSet{NewInterval(task.StartedAt, task.GetDataTime())})
-			inOutage, rest := wait.split(a.rollupOutages)
-			s.addDuration(causeKey{kind: CauseRollupOutage}, inOutage.getDuration())
-			s.addDuration(causeKey{CauseSlowData, task.Worker}, rest.getDuration())
-		}
-		s.addDuration(computing, times.Computing)
-		if task.GetSpeed() < MinSpeed {
-			s.addDuration(causeKey{CauseSlowWorker, task.Worker}, times.WaitingForCore)
-		} else {
-			s.addDuration(computing, times.WaitingForCore)
-		}
+// period is a set of intervals, with its parts in which the rollup was down.
+type period struct{ all, rollupOutages intervalIndex }
+
+func (a *analysis) newPeriod(intervals intervalSet) period {
+	inOutage, _ := intervals.split(a.rollupOutages)
+	return period{newIntervalIndex(intervals), newIntervalIndex(inOutage)}
+}
+
+// addTask adds the time for which a task held a slot within the period. computing is the cause of its work.
+func (s shares) addTask(task *tasklog.Record, p period, computing causeKey) {
+	wait := NewInterval(task.StartedAt, task.GetDataTime())
+	inOutage := p.rollupOutages.getOverlap(wait) // The data comes from the rollup nodes.
+	s.addDuration(causeKey{kind: CauseRollupOutage}, inOutage)
+	s.addDuration(causeKey{CauseSlowData, task.Worker}, p.all.getOverlap(wait)-inOutage)
+	running := p.all.getOverlap(NewInterval(task.GetDataTime(), task.EndedAt))
+	var lost time.Duration
+	if speed := task.GetSpeed(); speed < MinSpeed {
+		lost = time.Duration(float64(running) * (1 - speed))
 	}
+	s.addDuration(causeKey{CauseSlowWorker, task.Worker}, lost)
+	s.addDuration(computing, running-lost)
 }
 
 func (s shares) addDuration(key causeKey, duration time.Duration) {
@@ -62,6 +60,9 @@ func (s shares) addScaled(other shares, totalMs int64, fallback CauseKind) {
 
 // divideWaitForProofs assigns the delay of a phase that only proofs or the previous epoch can end.
 func (a *analysis) divideWaitForProofs() {
+	if a.phase.Name == PhaseWindow { // Each epoch needs its own validity proof.
+		a.assignOutages(ServiceExecutors)
+	}
 	a.assignInterval(causeKey{kind: CauseEarlierEpoch},
 		Interval{EndUnixMs: cmp.Or(a.ParentResolvedUnixMs, a.phase.EndUnixMs)})
 	if a.LacksEndorsement {
@@ -82,7 +83,7 @@ func (a *analysis) divideWaitForProofs() {
 	for _, step := range tasklog.FindCriticalPath(a.Tasks, start, end) {
 		pathSpan = pathSpan.Extend(NewInterval(step.Start, step.End))
 		parts, _ := a.unassigned.split(intervalSet{NewInterval(step.Start, step.End)})
-		a.addTask(weights, step.Task, parts, causeKey{CauseComputation, step.Task.Worker})
+		weights.addTask(step.Task, a.newPeriod(parts), causeKey{CauseComputation, step.Task.Worker})
 		_, started := parts.split(intervalSet{NewInterval(step.Task.ReadyAt, step.Task.StartedAt)})
 		work = append(work, started...)
 	}
@@ -107,21 +108,23 @@ func (a *analysis) divideWaitForProofs() {
 	// While the path waits, whatever kept the slots from finishing their tasks is responsible.
 	weights.addScaled(a.divideSlotTime(queued, CauseTooFewSlots), queued.getDurationMs(), CauseTooFewSlots)
 	weights.addScaled(a.divideSlotTime(others, CauseComputation), others.getDurationMs(), CauseComputation)
-	// No task ran in the remaining time.
-	idle := causeKey{kind: CauseProver}
-	if a.phase.IsOpen && a.HasBacklog {
-		idle.kind = CauseComputation
+	// No recorded task ran in the remaining time. If some are omitted, the recorded ones stand for them.
+	idle := CauseProver
+	if a.OmittedTaskCount > 0 || a.phase.IsOpen && a.HasBacklog {
+		idle = CauseComputation
 	}
-	weights.addDuration(idle, a.unassigned.getDuration())
-	shares(a.durationsMs).addScaled(weights, a.delayLeftMs, CauseProver)
+	if a.OmittedTaskCount == 0 {
+		weights.addDuration(causeKey{kind: idle}, a.unassigned.getDuration())
+	}
+	shares(a.durationsMs).addScaled(weights, a.delayLeftMs, idle)
 	a.phase.DelayMs += a.delayLeftMs
 }
 
 // divideSlotTime returns how all tasks used their slots within the intervals.
 func (a *analysis) divideSlotTime(intervals intervalSet, computing CauseKind) shares {
-	result := shares{}
+	result, p := shares{}, a.newPeriod(intervals)
 	for index := range a.Tasks {
-		a.addTask(result, &a.Tasks[index], intervals, causeKey{kind: computing})
+		result.addTask(&a.Tasks[index], p, causeKey{kind: computing})
 	}
 	return result
 }

@@ -49,8 +49,7 @@ type Record struct {
 	LacksEndorsement bool `json:"lacksEndorsement,omitzero"`
 	// ParentResolvedUnixMs is when the previous epoch resolved, or 0 until then.
 	ParentResolvedUnixMs int64 `json:"parentResolvedUnixMs"`
-	// UsualMs holds the median duration of some phases in the preceding epochs.
-	UsualMs map[PhaseName]int64 `json:"usualMs,omitzero"`
+	UsualDurations
 	// Proofs spans the tasks. It is zero without any.
 	Proofs           Interval `json:"proofs,omitzero"`
 	TaskCount        int      `json:"tasks,omitzero"`
@@ -115,28 +114,6 @@ func (r *Record) getProofPhase(nowUnixMs int64) Phase {
 		phase.EndUnixMs, phase.IsOpen = max(nowUnixMs, phase.EndUnixMs), true
 	}
 	return phase
-}
-
-// minSampleCount keeps one partly observed or late epoch from defining the usual durations.
-const minSampleCount = 3
-
-// ComputeUsualDurations returns the value of Record.UsualMs for the epoch after the records.
-func ComputeUsualDurations(records []*Record) map[PhaseName]int64 {
-	samples := map[PhaseName][]int64{}
-	for _, record := range records {
-		for _, phase := range record.ListObservedPhases(0) {
-			if phaseRules[phase.Name].isVariable || phase.Name == PhaseWindow && record.IsProven {
-				samples[phase.Name] = append(samples[phase.Name], phase.GetDurationMs())
-			}
-		}
-	}
-	medians := map[PhaseName]int64{}
-	for name, durations := range samples {
-		if slices.Sort(durations); len(durations) >= minSampleCount {
-			medians[name] = durations[len(durations)/2]
-		}
-	}
-	return medians
 }
 
 // isInGap reports whether the outage makes the phase's times unreliable.

@@ -19,7 +19,7 @@ var causeClauses = map[CauseKind]string{
 	CauseTooFewSlots:    "there were too few slots for its proofs",
 	CauseSlowData:       "its tasks waited for their data, most of all on MACHINE",
 	CauseComputation:    "its last proof had to be computed",
-	CauseProver:         "it was disputed or frozen, and no task of a proof was running",
+	CauseProver:         "it was disputed, frozen or unproven, and no task of a proof was running",
 	CauseSlowRollup:     "the rollup produced its blocks more slowly than usual",
 	CauseFinalization:   "its last block was finalized later than usual",
 	CauseSealer:         "the seal was sent late",
@@ -50,6 +50,9 @@ func describeCriticalPath(t *Timeline) string {
 	if gapMs := t.SumOutagesMs(ServiceRecorder); gapMs > 0 {
 		sentence += fmt.Sprintf("; this replica has no records for %s, which may hide a delay", FormatDuration(gapMs))
 	}
+	if t.Cause.Kind != CauseNone && t.OmittedTaskCount > 0 {
+		sentence += fmt.Sprintf("; %d of its tasks have no record", t.OmittedTaskCount)
+	}
 	return sentence + "."
 }
 
@@ -64,14 +67,15 @@ func describeCause(t *Timeline) string {
 	return strings.NewReplacer("MACHINE", machine, "PARENT", fmt.Sprint(t.Epoch-1)).Replace(clause)
 }
 
-// SumOutagesMs returns the total duration of the outages of the services.
-func (t *Timeline) SumOutagesMs(services ...Service) (sum int64) {
+// SumOutagesMs returns the time in which any of the services was down.
+func (t *Timeline) SumOutagesMs(services ...Service) int64 {
+	var intervals []Interval
 	for _, outage := range t.Outages {
 		if slices.Contains(services, outage.Service) {
-			sum += outage.GetDurationMs()
+			intervals = append(intervals, outage.Interval)
 		}
 	}
-	return sum
+	return newIntervalSet(intervals).getDurationMs()
 }
 
 // FormatDuration returns a text such as "4.2 s" or "1h3m20s".
