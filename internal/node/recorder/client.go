@@ -55,10 +55,11 @@ func FetchTimeline(
 }
 
 // getBlindTime is higher for a replica that has observed less: one that started to record later, was down, or was cut
-// off from the others or from its rollup node. An outage that all have observed changes no order.
+// off from the others or from a service. An outage that all have observed changes no order.
 func getBlindTime(t *timeline.Timeline) int64 {
 	return 2*(t.Phases[0].StartUnixMs+t.SumOutagesMs(timeline.ServiceRecorder)) +
-		t.SumOutagesMs(timeline.ServiceMajority, timeline.ServiceRollup, timeline.ServiceExecutors)
+		t.SumOutagesMs(timeline.ServiceMajority) + t.SumOutagesMs(timeline.ServiceRollup) +
+		t.SumOutagesMs(timeline.ServiceExecutors) + t.SumOutagesMs(timeline.ServiceBridge, timeline.ServiceL1)
 }
 
 func fetchFromReplica(ctx context.Context, client *http.Client, url string, epoch uint64) (*timeline.Timeline, error) {

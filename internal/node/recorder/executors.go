@@ -48,8 +48,11 @@ var (
 
 // getPublicName returns a worker's ID without any address or domain. It replaces one that is an executor's name.
 func (r *Recorder) getPublicName(id string) string {
-	if _, isExecutor := r.options.Executors[id]; !isExecutor && namePattern.MatchString(id) {
-		return cmp.Or(domainPattern.ReplaceAllString(addressPattern.ReplaceAllString(id, "x"), "$1"), "worker")
+	if namePattern.MatchString(id) {
+		name := cmp.Or(domainPattern.ReplaceAllString(addressPattern.ReplaceAllString(id, "x"), "$1"), "worker")
+		if _, isExecutor := r.options.Executors[name]; !isExecutor {
+			return name
+		}
 	}
 	digest := sha256.Sum256([]byte(id))
 	return fmt.Sprintf("worker-%x", digest[:3])

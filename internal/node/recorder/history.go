@@ -24,6 +24,7 @@ const (
 type epochEntry struct {
 	timeline.Record
 	Summary timeline.Summary `json:"summary"`
+	Causes  []timeline.Cause `json:"causes,omitzero"`
 	// IsClosed means that the entry no longer changes, and has its own copy of the outages.
 	IsClosed bool `json:"closed,omitzero"`
 	// MeasuredPhases are those that the histograms have counted.
@@ -31,6 +32,8 @@ type epochEntry struct {
 	isChanged      bool
 	// hasNewTasks means that the file has tasks which Summary does not reflect.
 	hasNewTasks bool
+	// taskReadUnixMs is when the tasks were last read for Summary.
+	taskReadUnixMs int64
 }
 
 // progress is the stored format of everything that belongs to no epoch.
@@ -64,6 +67,8 @@ type history struct {
 	delivery  timeline.Delivery
 	// resumedUnixMs is when the process last continued after a stop or a pause.
 	resumedUnixMs int64
+	// clockOffset is the last difference between the wall clock and the monotonic one.
+	clockOffset time.Duration
 }
 
 func (h *history) update(change func()) {
@@ -106,11 +111,11 @@ func (h *history) openEntries(lastEpoch uint64, startUnixMs int64) {
 	for _, entry := range entries[max(0, len(entries)-recentCount):] {
 		earlier = append(earlier, new(h.getRecord(entry, startUnixMs)))
 	}
-	usualMs := timeline.ComputeUsualDurations(earlier)
+	usual := timeline.ComputeUsualDurations(earlier)
 	for h.lastEpoch < lastEpoch {
 		h.lastEpoch++
 		entry := &epochEntry{isChanged: true}
-		entry.Epoch, entry.Delivery, entry.UsualMs = h.lastEpoch, h.delivery, usualMs
+		entry.Epoch, entry.Delivery, entry.UsualDurations = h.lastEpoch, h.delivery, usual
 		entry.ReachMilestone(timeline.FirstBlock, startUnixMs)
 		if parent := h.entries[entry.Epoch-1]; parent != nil {
 			entry.ParentResolvedUnixMs = parent.Times[timeline.Resolved]

@@ -93,14 +93,16 @@ func TestAllClientsTogetherGetATenthOfTheTime(t *testing.T) {
 
 func TestFetchPrefersTheReplicaThatObservedMost(t *testing.T) {
 	var urls []string
-	for _, name := range []string{"empty", "with a gap", "complete"} {
+	for _, name := range []string{"empty", "with a gap", "without bridges", "complete"} {
 		r := openRecorder(t, t.TempDir(), Config{})
 		r.name, urls = name, append(urls, startServer(t, r))
 		if name != "empty" {
 			deadline := recordLateEpoch(r)
-			if name == "with a gap" {
-				gap := timeline.NewInterval(deadline, deadline.Add(time.Minute))
-				r.history.addOutage(timeline.ServiceRecorder, name, gap)
+			services := map[string]timeline.Service{
+				"with a gap": timeline.ServiceRecorder, "without bridges": timeline.ServiceBridge,
+			}
+			if service := services[name]; service != "" {
+				r.history.addOutage(service, name, timeline.NewInterval(deadline, deadline.Add(time.Minute)))
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -14,6 +15,8 @@ const (
 	saveInterval = 500 * time.Millisecond
 	// cleanupInterval is short enough that the workers' records cannot fill a disk meanwhile.
 	cleanupInterval = time.Minute
+	// taskReadBudget is the number of tasks after which saveChanges reads those of no further epoch.
+	taskReadBudget = 10_000
 )
 
 func (r *Recorder) maintainStore(ctx context.Context) {
@@ -32,16 +35,30 @@ func (r *Recorder) maintainStore(ctx context.Context) {
 // because the data directory may belong to another process until then.
 func (r *Recorder) saveChanges() (isStarted bool) {
 	var open []*epochEntry
+	var unsaved []epochEntry
 	r.history.update(func() {
 		isStarted = r.history.isStarted
-		open = slices.DeleteFunc(r.history.listEntries(), func(entry *epochEntry) bool { return entry.IsClosed })
+		for _, entry := range r.history.listEntries() {
+			if !entry.IsClosed {
+				open = append(open, entry)
+			} else if entry.isChanged {
+				unsaved, entry.isChanged = append(unsaved, *entry), false
+			}
+		}
+		slices.SortStableFunc(open, func(a, b *epochEntry) int {
+			return cmp.Compare(a.taskReadUnixMs, b.taskReadUnixMs)
+		})
 	})
 	if !isStarted {
 		return false
 	}
 	r.store.createDirectory()
+	for index := range unsaved {
+		r.saveEntry(&unsaved[index])
+	}
+	readCount := 0
 	for _, entry := range open {
-		r.updateEntry(entry)
+		readCount += r.updateEntry(entry, readCount < taskReadBudget)
 	}
 	var saved progress
 	r.observe(func(h *history, nowUnixMs int64) {
@@ -53,13 +70,25 @@ func (r *Recorder) saveChanges() (isStarted bool) {
 	return true
 }
 
-// updateEntry holds the mutex for no I/O and no analysis.
-func (r *Recorder) updateEntry(entry *epochEntry) {
+// saveEntry saves a copy of an entry. After a failure, the next saveChanges tries again.
+func (r *Recorder) saveEntry(copied *epochEntry) {
+	if !r.store.saveEntry(copied) {
+		r.history.update(func() {
+			if entry := r.history.entries[copied.Epoch]; entry != nil {
+				entry.isChanged = true
+			}
+		})
+	}
+}
+
+// updateEntry returns the number of tasks that it has read. Without canReadTasks, an entry that needs them keeps its
+// summary and stays open. It holds the mutex for no I/O and no analysis.
+func (r *Recorder) updateEntry(entry *epochEntry, canReadTasks bool) (readCount int) {
 	var copied epochEntry
 	var input timeline.Input
 	r.observe(func(h *history, nowUnixMs int64) {
 		input = r.newInput(h.getRecord(entry, nowUnixMs), nowUnixMs)
-		if h.isDue(entry, nowUnixMs) {
+		if h.isDue(entry, nowUnixMs) && (canReadTasks || entry.TaskCount == 0) {
 			entry.Record, entry.IsClosed = input.Record, true
 		}
 		copied = *entry
@@ -67,40 +96,52 @@ func (r *Recorder) updateEntry(entry *epochEntry) {
 	})
 	// The delay does not depend on the tasks, so they are read only if the cause can have changed.
 	result := timeline.Analyze(input)
-	if result.Cause.Kind != timeline.CauseNone && input.TaskCount > 0 {
-		isSame := result.DelayMs == copied.Summary.DelayMs && result.IsComplete == copied.Summary.IsComplete
-		if isSame && !copied.hasNewTasks && !copied.isChanged {
-			result.Summary = copied.Summary
-		} else {
-			input.Tasks, _ = r.store.loadTasks(input.Epoch)
-			result = timeline.Analyze(input)
-		}
+	isSame := result.DelayMs == copied.Summary.DelayMs && result.IsComplete == copied.Summary.IsComplete &&
+		!copied.hasNewTasks && !copied.isChanged
+	var isDeferred bool
+	switch {
+	case result.Cause.Kind == timeline.CauseNone || input.TaskCount == 0:
+	case isSame || !canReadTasks:
+		result.Summary, result.Causes, isDeferred = copied.Summary, copied.Causes, !isSame
+	default:
+		result, readCount, copied.taskReadUnixMs = r.analyzeTasks(&input), input.TaskCount, input.NowUnixMs
 	}
 	measured := r.metrics.measurePhases(&input.Record, copied.MeasuredPhases, input.NowUnixMs)
 	needsSave := copied.isChanged || copied.IsClosed || len(measured) > len(copied.MeasuredPhases)
-	copied.Summary, copied.MeasuredPhases = result.Summary, measured
-	r.history.update(func() { entry.Summary, entry.MeasuredPhases = result.Summary, measured })
+	copied.Summary, copied.Causes, copied.MeasuredPhases = result.Summary, result.Causes, measured
+	r.history.update(func() {
+		entry.Summary, entry.Causes, entry.MeasuredPhases = result.Summary, result.Causes, measured
+		entry.hasNewTasks, entry.taskReadUnixMs = entry.hasNewTasks || isDeferred, copied.taskReadUnixMs
+	})
 	if needsSave {
-		r.store.saveEntry(&copied)
+		r.saveEntry(&copied)
 	}
 	if copied.IsClosed {
 		r.metrics.measureDelay(result.Summary)
 		if r.traces != nil {
-			r.traces.exportTimeline(r.buildTimeline(input, false))
+			r.traces.exportTimeline(r.buildTimeline(r.newInput(copied.Record, input.NowUnixMs), false))
+			readCount += input.TaskCount
 		}
 	}
+	return readCount
 }
 
 func (r *Recorder) newInput(record timeline.Record, nowUnixMs int64) timeline.Input {
 	return timeline.Input{Record: record, NowUnixMs: nowUnixMs, HasBacklog: r.fleet.Load().BacklogCPUMs > 0}
 }
 
-// buildTimeline reads the tasks, and counts those that the file no longer has as omitted.
-func (r *Recorder) buildTimeline(input timeline.Input, onlyCritical bool) *timeline.Timeline {
+// analyzeTasks reads the tasks into input, and counts those that the file no longer has as omitted.
+func (r *Recorder) analyzeTasks(input *timeline.Input) *timeline.Timeline {
 	var storedCount int
 	input.Tasks, storedCount = r.store.loadTasks(input.Epoch)
-	input.OmittedTaskCount += max(0, input.TaskCount-storedCount)
-	result := timeline.Analyze(input)
+	if input.IsComplete() { // Until then, the latest tasks can be counted and not yet written.
+		input.OmittedTaskCount += max(0, input.TaskCount-storedCount)
+	}
+	return timeline.Analyze(*input)
+}
+
+func (r *Recorder) buildTimeline(input timeline.Input, onlyCritical bool) *timeline.Timeline {
+	result := r.analyzeTasks(&input)
 	result.Replica = r.name
 	result.AddTasks(input, onlyCritical)
 	return result
@@ -123,7 +164,7 @@ func (r *Recorder) findTimeline(epoch uint64, onlyCritical bool) *timeline.Timel
 	nowUnixMs := time.Now().UnixMilli()
 	result := r.buildTimeline(r.newInput(entry.Record, nowUnixMs), onlyCritical)
 	if entry.IsClosed && result.OmittedTaskCount > entry.OmittedTaskCount { // The summary has seen the deleted tasks.
-		result.Summary = entry.Summary
+		result.Summary, result.Causes = entry.Summary, append([]timeline.Cause{}, entry.Causes...)
 	}
 	return result
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// minOutage exceeds an election, and the restart of a process.
 	minOutage = time.Second
+	// minPartition exceeds the arbiter time that can pass without a majority.
+	minPartition = 3 * time.Second
 	// maxOutageCount bounds the outages that the open epochs share. The oldest one that has ended is dropped first.
 	maxOutageCount = 512
 )
@@ -79,6 +81,36 @@ func (h *history) markObservation(name string, nowUnixMs int64) {
 	h.ObservedUnixMs = nowUnixMs
 }
 
+// observeClockOffset keeps inferLostMajority from taking a step of the wall clock for stopped arbiter time.
+func (h *history) observeClockOffset(offset time.Duration) {
+	if (offset - h.clockOffset).Abs() >= minOutage {
+		h.LastReady.HasClaims = false
+	}
+	h.clockOffset = offset
+}
+
+// markPartition turns what the replica took for a lost majority into a gap, if arbiter time has run meanwhile.
+// The gap has a margin, because the polls of other services notice a partition and its end at other times.
+func (h *history) markPartition(reading clockReading) {
+	last := h.LastReady
+	if reading.ArbiterMs < last.ArbiterMs+uint64(minPartition.Milliseconds()) {
+		return
+	}
+	for index := range h.Outages {
+		outage := &h.Outages[index]
+		if outage.Service == timeline.ServiceMajority && last.UnixMs != 0 &&
+			outage.StartUnixMs >= max(last.UnixMs, h.resumedUnixMs) {
+			*outage = timeline.Outage{
+				Service: timeline.ServiceRecorder, Description: "the replica was cut off from the others",
+				Interval: timeline.Interval{
+					StartUnixMs: outage.StartUnixMs - pollTimeout.Milliseconds(),
+					EndUnixMs:   reading.UnixMs + pollTimeout.Milliseconds(),
+				},
+			}
+		}
+	}
+}
+
 // listOutages returns the selected outages that have lasted for minOutage.
 func (h *history) listOutages(nowUnixMs int64, isSelected func(timeline.Outage) bool) []timeline.Outage {
 	outages := []timeline.Outage{}
@@ -96,9 +128,10 @@ func (h *history) listOutages(nowUnixMs int64, isSelected func(timeline.Outage) 
 // observe calls change with the current time, under the history's mutex.
 func (r *Recorder) observe(change func(h *history, nowUnixMs int64)) {
 	r.history.update(func() {
-		nowUnixMs := time.Now().UnixMilli()
-		r.history.markObservation(r.name, nowUnixMs)
-		change(r.history, nowUnixMs)
+		now := time.Now()
+		r.history.observeClockOffset(now.Round(0).Sub(r.startTime) - now.Sub(r.startTime))
+		r.history.markObservation(r.name, now.UnixMilli())
+		change(r.history, now.UnixMilli())
 	})
 }
 

@@ -56,9 +56,11 @@ type Recorder struct {
 	options Options
 	name    string
 	logger  *slog.Logger
-	store   store
-	history *history
-	metrics *metrics
+	// startTime has a reading of the monotonic clock.
+	startTime time.Time
+	store     store
+	history   *history
+	metrics   *metrics
 	// traces is nil without an otlp_url.
 	traces *traceExporter
 	// fleet is replaced, and never modified.
@@ -69,7 +71,7 @@ type Recorder struct {
 func New(options Options, runtime *service.Runtime) (_ *Recorder, err error) {
 	r := &Recorder{
 		options: options, name: options.Replica.GetStatus().Name, logger: runtime.Logger,
-		store: store{directory: options.Directory, logger: runtime.Logger},
+		store: newStore(options.Directory, runtime.Logger), startTime: time.Now(),
 	}
 	r.history = r.store.loadHistory()
 	r.history.delivery = r.getInitialDelivery()

@@ -113,6 +113,7 @@ func TestClosedEpochOutlastsRestartsAndTheLossOfItsTasks(t *testing.T) {
 	assert.Positive(t, torn.OmittedTaskCount)
 	assert.Equal(t, 500, len(torn.Tasks)+torn.OmittedTaskCount)
 	assert.Equal(t, expected.Summary, torn.Summary)
+	assert.Equal(t, expected.Causes, torn.Causes)
 }
 
 func TestRecordingContinuesAfterDamage(t *testing.T) {
@@ -140,7 +141,7 @@ func TestNothingIsWrittenBeforeTheReplicaIsReady(t *testing.T) {
 }
 
 func TestFilesAreKeptForThirtyDaysWithinTheSizeLimit(t *testing.T) {
-	s := store{directory: t.TempDir(), logger: slog.Default()}
+	s := newStore(t.TempDir(), slog.Default())
 	now := time.Now()
 	for epoch, days := range map[uint64]int{8: 31, 9: 29, 10: 2, 11: 1} {
 		for suffix, size := range map[string]int{entrySuffix: 100, tasksSuffix: 2 * blockSize} {
@@ -241,6 +242,7 @@ func TestPublicNamesHaveNoAddress(t *testing.T) {
 		"fd00--5-4f2a":                  `^x-4f2a$`,
 		"fd00::5":                       `^worker-\w{6}$`,
 		"executor-1":                    `^worker-\w{6}$`,
+		"executor-1.corp":               `^worker-\w{6}$`,
 		"<script>":                      `^worker-\w{6}$`,
 	} {
 		assert.Regexp(t, expected, r.getPublicName(id))

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"context"
+	"maps"
 	"strings"
 	"time"
 
@@ -37,6 +38,12 @@ func (r *Recorder) pollReplica(ctx context.Context) {
 		if err == nil {
 			state, err = r.readReplica()
 		}
+		if err == nil { // A replica that has discarded its state meanwhile has reported an empty one.
+			err = r.options.Replica.CheckReady()
+		}
+		if err == nil {
+			r.discardLostEpochs(uint64(state.ResolvedEpoch))
+		}
 		lacksMajority, unreachable := protocol.GetReason(err) == protocol.ReasonNoQuorum, ""
 		if lacksMajority {
 			unreachable = listUnreachableVoters(r.options.Replica.GetStatus())
@@ -51,6 +58,21 @@ func (r *Recorder) pollReplica(ctx context.Context) {
 				h.setDown(timeline.ServiceRecorder, r.name, true, nowUnixMs)
 			}
 		})
+	}
+}
+
+// discardLostEpochs deletes the records of the epochs that a rollback or a restore has made unresolved again.
+func (r *Recorder) discardLostEpochs(resolvedEpoch uint64) {
+	var isLost bool
+	r.history.update(func() {
+		h := r.history
+		if isLost = resolvedEpoch < h.LastReady.ResolvedEpoch || resolvedEpoch+maxDistance < h.lastEpoch; isLost {
+			maps.DeleteFunc(h.entries, func(epoch uint64, _ *epochEntry) bool { return epoch > resolvedEpoch })
+			h.lastEpoch, h.LastReady = resolvedEpoch, clockReading{ResolvedEpoch: resolvedEpoch}
+		}
+	})
+	if isLost {
+		r.store.removeEpochsAfter(resolvedEpoch)
 	}
 }
 
@@ -125,6 +147,7 @@ func (h *history) applyState(state replicaState, nowUnixMs int64) {
 	if h.lastEpoch == 0 { // The recording starts with the first unresolved epoch.
 		h.lastEpoch = reading.ResolvedEpoch
 	}
+	h.markPartition(reading)
 	h.inferLostMajority(reading)
 	h.LastReady, h.isStarted = reading, true
 	h.reachMilestone(timeline.Sealed, uint64(state.SealedEpoch), nowUnixMs)
@@ -177,7 +200,7 @@ func (r *Recorder) followCertificates(ctx context.Context) {
 	for service.Sleep(ctx, replicaPollInterval) {
 		var epoch uint64
 		r.history.update(func() { epoch = r.history.LastReady.ResolvedEpoch })
-		if epoch <= certifiedEpoch || r.options.Replica.CheckReady() != nil {
+		if epoch == certifiedEpoch || r.options.Replica.CheckReady() != nil {
 			continue
 		}
 		roots, err := r.readRoots(protocol.Uint64(epoch), 1)

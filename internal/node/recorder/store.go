@@ -17,6 +17,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"arbiter/internal/platform/statefile"
 	"arbiter/internal/platform/tasklog"
 	"arbiter/internal/timeline"
@@ -38,23 +40,38 @@ const (
 )
 
 // store keeps two files for each epoch. It never syncs, because the Raft log shares its disk, so a power loss can cost
-// the latest records. It logs each failure and carries on.
+// the latest records. It logs failures and continues.
 type store struct {
 	directory string
 	logger    *slog.Logger
+	// warnings keeps a full disk, or requests for a damaged record, from filling the log.
+	warnings *rate.Sometimes
+}
+
+func newStore(directory string, logger *slog.Logger) store {
+	return store{directory, logger, &rate.Sometimes{Interval: time.Minute}}
 }
 
 func (s store) getPath(epoch uint64, suffix string) string {
 	return filepath.Join(s.directory, fmt.Sprint(epoch, suffix))
 }
 
-func newFile[T any](s store, path string) statefile.File[T] {
-	return statefile.File[T]{Path: path, OnDamage: statefile.Recompute, Logger: s.logger}
+// loadFile returns the zero value if the file is absent or damaged.
+func loadFile[T any](s store, path string) T {
+	value, err := statefile.File[T]{Path: path}.LoadValue()
+	s.logFailure(err)
+	return value
+}
+
+func saveFile[T any](s store, path string, value T) (isSaved bool) {
+	err := statefile.File[T]{Path: path}.OverwriteValue(value)
+	s.logFailure(err)
+	return err == nil
 }
 
 func (s store) logFailure(err error) {
 	if err != nil {
-		s.logger.Warn("the timelines will lack records", "error", err)
+		s.warnings.Do(func() { s.logger.Warn("the timelines will lack records", "error", err) })
 	}
 }
 
@@ -79,7 +96,7 @@ func (s store) listEpochs(suffix string) (epochs []uint64) {
 
 func (s store) loadHistory() *history {
 	h := &history{entries: map[uint64]*epochEntry{}}
-	h.progress, _ = newFile[progress](s, filepath.Join(s.directory, progressName)).LoadValue()
+	h.progress = loadFile[progress](s, filepath.Join(s.directory, progressName))
 	if h.Cursors == nil {
 		h.Cursors = map[string]timeline.Cursor{}
 	}
@@ -98,16 +115,15 @@ func (s store) loadHistory() *history {
 
 // loadEntry returns nil if the file is absent or damaged.
 func (s store) loadEntry(epoch uint64) *epochEntry {
-	entry, _ := newFile[*epochEntry](s, s.getPath(epoch, entrySuffix)).LoadValue()
-	return entry
+	return loadFile[*epochEntry](s, s.getPath(epoch, entrySuffix))
 }
 
-func (s store) saveEntry(entry *epochEntry) {
-	s.logFailure(newFile[*epochEntry](s, s.getPath(entry.Epoch, entrySuffix)).OverwriteValue(entry))
+func (s store) saveEntry(entry *epochEntry) (isSaved bool) {
+	return saveFile(s, s.getPath(entry.Epoch, entrySuffix), entry)
 }
 
 func (s store) saveProgress(value progress) {
-	s.logFailure(newFile[progress](s, filepath.Join(s.directory, progressName)).OverwriteValue(value))
+	saveFile(s, filepath.Join(s.directory, progressName), value)
 }
 
 // appendTasks makes one write, so concurrent calls do not interleave.
@@ -154,6 +170,16 @@ func (s store) loadTasks(epoch uint64) (tasks []tasklog.Record, storedCount int)
 	}
 	storedCount = len(tasks)
 	return tasklog.RemoveCopies(tasks), storedCount
+}
+
+func (s store) removeEpochsAfter(lastEpoch uint64) {
+	for _, suffix := range []string{entrySuffix, tasksSuffix} {
+		for _, epoch := range s.listEpochs(suffix) {
+			if epoch > lastEpoch {
+				s.logFailure(os.Remove(s.getPath(epoch, suffix)))
+			}
+		}
+	}
 }
 
 // removeOldFiles deletes the files that were last written before the retention period, and the oldest epochs' files
