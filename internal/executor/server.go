@@ -187,6 +187,7 @@ func serveDeployment(ctx context.Context, h *handler, identity *pki.Identity, ru
 		return err
 	}
 	server := transport.NewServer()
+	server.LimitRole(pki.RoleReplica) // A non-voting replica is exposed to the public.
 	server.SetCertificateCheck(func(certificate *x509.Certificate) error {
 		return pki.CheckNotRevoked(certificate, h.rules.revocations.GetSerials())
 	})

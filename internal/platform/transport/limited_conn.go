@@ -91,6 +91,8 @@ type frameScanner struct {
 	// payloadSize is the rest of the current frame, or of the preface.
 	payloadSize int
 	isData      bool
+	// streamSize counts as data for each frame that opens a stream.
+	streamSize int
 }
 
 func newFrameScanner() frameScanner { return frameScanner{payloadSize: len(http2.ClientPreface)} }
@@ -113,7 +115,7 @@ func (s *frameScanner) scanBytes(rest []byte) (weight, dataSize int) {
 		s.payloadSize = int(s.header[0])<<16 | int(s.header[1])<<8 | int(s.header[2])
 		// gRPC ends the connection at a longer frame, without reading it.
 		if weight += 1 + min(s.payloadSize, 16<<10)/frameUnitSize; kind == http2.FrameHeaders {
-			weight += streamWeight
+			weight, dataSize = weight+streamWeight, dataSize+s.streamSize
 		}
 	}
 	return weight, dataSize

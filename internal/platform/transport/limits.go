@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -48,8 +49,10 @@ type Limits struct {
 }
 
 // LimitCallers prepares a server that has only stream methods for untrusted callers.
-func (s *Server) LimitCallers(limits Limits) {
-	s.limiter = &callerLimiter{
+func (s *Server) LimitCallers(limits Limits) { s.limiter = newCallerLimiter(s, limits) }
+
+func newCallerLimiter(s *Server, limits Limits) *callerLimiter {
+	return &callerLimiter{
 		Limits: limits, server: s, frames: rate.NewLimiter(rate.Limit(limits.FrameRate), limits.FrameRate),
 		messages: rate.NewLimiter(rate.Limit(limits.MessageRate), limits.MessageRate),
 		turn:     semaphore.NewWeighted(1), decoder: semaphore.NewWeighted(1), connections: map[string]*limitedConn{},
@@ -62,6 +65,8 @@ type callerLimiter struct {
 	Limits
 	server           *Server
 	frames, messages *rate.Limiter
+	// streamSize is what the start of a stream adds to the backlog.
+	streamSize int
 	// turn is held while a connection waits for frames.
 	turn *semaphore.Weighted
 	// decoder is held while a message waits for messages, or has over maxSmallMessageSize bytes and is decoded.
@@ -123,13 +128,18 @@ func (l *callerLimiter) removeConnection(c *limitedConn) {
 
 func describeEndpoints(local, remote net.Addr) string { return local.String() + " " + remote.String() }
 
+// findConnection returns nil if the connection is closed.
+func (l *callerLimiter) findConnection(caller *peer.Peer) *limitedConn {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.connections[describeEndpoints(caller.LocalAddr, caller.Addr)]
+}
+
 func (l *callerLimiter) interceptStream(
 	service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler,
 ) error {
 	caller, _ := peer.FromContext(stream.Context())
-	l.mutex.Lock()
-	c := l.connections[describeEndpoints(caller.LocalAddr, caller.Addr)]
-	l.mutex.Unlock()
+	c := l.findConnection(caller)
 	if c == nil {
 		return net.ErrClosed
 	}
@@ -198,12 +208,15 @@ func (c limitingCredentials) ServerHandshake(plain net.Conn) (net.Conn, credenti
 	if err != nil {
 		return nil, nil, err
 	}
-	l := c.limiter
+	return c.limiter.addConnection(plain, secure, info.(credentials.TLSInfo).State.PeerCertificates[0]), info, nil
+}
+
+func (l *callerLimiter) addConnection(plain, secure net.Conn, caller *x509.Certificate) *limitedConn {
 	limited := &limitedConn{
-		Conn: secure, plain: plain, limiter: l, scanner: newFrameScanner(),
+		Conn: secure, plain: plain, limiter: l, scanner: newFrameScanner(), caller: caller,
 		endpoints: describeEndpoints(plain.LocalAddr(), plain.RemoteAddr()),
-		caller:    info.(credentials.TLSInfo).State.PeerCertificates[0],
 	}
+	limited.scanner.streamSize = l.streamSize
 	limited.ctx, limited.cancel = context.WithCancel(context.Background())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -211,7 +224,7 @@ func (c limitingCredentials) ServerHandshake(plain net.Conn) (net.Conn, credenti
 		l.removeConnection(previous) // The kernel has already closed it.
 	}
 	l.connections[limited.endpoints] = limited
-	return limited, info, nil
+	return limited
 }
 
 // pacedListener limits the rate of handshakes. The kernel queues the connections that wait.

@@ -50,6 +50,13 @@ type limitedServer struct {
 }
 
 func startLimitedServer(t *testing.T) *limitedServer {
+	return startServerWith(t, func(s *limitedServer) {
+		s.LimitCallers(Limits{MessageSize: messageSize, BacklogSize: 2 * messageSize})
+		s.limiter.frames, s.limiter.messages = rate.NewLimiter(1e-6, frameBurst), rate.NewLimiter(1e-6, frameBurst)
+	})
+}
+
+func startServerWith(t *testing.T, configure func(*limitedServer)) *limitedServer {
 	t.Parallel()
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
@@ -64,8 +71,7 @@ func startLimitedServer(t *testing.T) *limitedServer {
 		client: identity.NewClientConfig(pki.RoleReplica, "a"),
 	}
 	s.client.NextProtos = []string{"h2"}
-	s.LimitCallers(Limits{MessageSize: messageSize, BacklogSize: 2 * messageSize})
-	s.limiter.frames, s.limiter.messages = rate.NewLimiter(1e-6, frameBurst), rate.NewLimiter(1e-6, frameBurst)
+	configure(s)
 	s.SetCertificateCheck(func(*x509.Certificate) error {
 		if s.isRevoked.Load() {
 			return assert.AnError
@@ -85,10 +91,9 @@ func (s *limitedServer) openFramer() *http2.Framer {
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { connection.Close() })
 	require.NoError(s.t, connection.SetDeadline(time.Now().Add(time.Minute)))
-	_, err = io.WriteString(connection, http2.ClientPreface)
-	require.NoError(s.t, err)
+	_, _ = io.WriteString(connection, http2.ClientPreface) // The server may have closed the connection.
 	framer := http2.NewFramer(connection, connection)
-	require.NoError(s.t, framer.WriteSettings())
+	_ = framer.WriteSettings()
 	return framer
 }
 

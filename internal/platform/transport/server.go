@@ -38,8 +38,9 @@ type Server struct {
 	checkCertificate func(*x509.Certificate) error
 	// refusalHandlers holds the arguments of SetRefusalHandler, by full method name.
 	refusalHandlers map[string]func(Stream)
-	// limiter is nil unless LimitCallers has been called.
-	limiter *callerLimiter
+	// limiter is nil unless LimitCallers has been called, and roleLimiter unless LimitRole has.
+	limiter     *callerLimiter
+	roleLimiter *roleLimiter
 }
 
 // NewServer returns a server without methods.
@@ -92,6 +93,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	var limits []grpc.ServerOption
 	if s.limiter != nil {
 		limits = s.limiter.listOptions(handshakes)
+	} else if s.roleLimiter != nil {
+		limits = s.roleLimiter.listOptions(handshakes)
 	}
 	server := grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(handshakes),
