@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/platform/gateway"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/wire/jsonrpc"
+	"arbiter/internal/wire/redact"
 	"arbiter/protocol"
 )
 
@@ -51,7 +52,7 @@ func (r *rpcService) GetStatus() Status {
 		PaidEpoch:         protocol.Uint64(r.follower.paidEpoch.Load()),
 	}
 	if err := r.follower.checkCanPay(); err != nil {
-		status.NotReadyCause = convertOutage(err).Error() // The client's errors can hold a private URL.
+		status.NotReadyCause = redact.Addresses(convertOutage(err).Error()) // The client's errors can hold a URL.
 	} else if err := r.follower.checkRootsCurrent(); err != nil {
 		status.NotReadyCause = err.Error()
 		status.LacksLaterRoot = true

@@ -10,6 +10,7 @@ import (
 
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/redact"
 	"arbiter/protocol"
 )
 
@@ -121,10 +122,10 @@ func (s *supervisor) run(ctx context.Context) error {
 }
 
 func (s *supervisor) reportOutage(cause error) {
-	detail := cause.Error()
+	detail := redact.Addresses(cause.Error()) // Clients get it as the status, and as an error.
 	previous := s.outage.Swap(&detail)
 	if *previous != detail {
-		s.dependencies.options.Logger.Warn("replica is out of service", "cause", detail)
+		s.dependencies.options.Logger.Warn("replica is out of service", "cause", cause.Error())
 	}
 }
 

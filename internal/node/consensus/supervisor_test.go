@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"errors"
 	"io/fs"
+	"log/slog"
 	"syscall"
 	"testing"
 
@@ -23,4 +25,12 @@ func TestRepeatedReadErrorCausesARecovery(t *testing.T) {
 		}, testTimeout, pollInterval)
 		require.NotZero(t, failing.readCount())
 	})
+}
+
+func TestOutageThatClientsSeeHasNoAddress(t *testing.T) {
+	d := new(dependencies)
+	d.options.Logger = slog.New(slog.DiscardHandler)
+	s := newSupervisor(d)
+	s.reportOutage(errors.New("node-2: dial tcp 10.0.0.2:7401: i/o timeout"))
+	require.Equal(t, "node-2: dial tcp [redacted]: i/o timeout", *s.outage.Load())
 }

@@ -142,6 +142,13 @@ func TestNonVotingReplicaIsNoSigner(t *testing.T) {
 	assert.NotContains(t, d.GetNetwork().Signers, added.Signer)
 }
 
+func TestNonVotingReplicaLinksToNoVoter(t *testing.T) {
+	d := createOnThreeHosts(t)
+	added, err := d.AddNonVotingNode("d.example")
+	require.NoError(t, err)
+	assert.Equal(t, []string{added.GetRPCURL()}, loadNode(t, d, added).Dashboard.ReplicaURLs)
+}
+
 func TestReplicaHostNamedLikeAnInstanceIsRefused(t *testing.T) {
 	const expected = "could impersonate"
 	d := createOnThreeHosts(t)

@@ -31,7 +31,7 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 		c.RollupURLs = d.getTrustedRollupURLs(instance)
 	}
 	c.Dashboard = dashboard.Config{
-		ReplicaURLs: network.ArbiterURLs, BridgeURLs: network.GetBridgeURLs(), RollupURLs: network.GetL2URLs(),
+		ReplicaURLs: d.listLinkedURLs(instance), BridgeURLs: network.GetBridgeURLs(), RollupURLs: network.GetL2URLs(),
 	}
 	d.configureTimeline(instance, &c.Timeline)
 	c.Peers = map[string]string{}
@@ -41,6 +41,16 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 		}
 	}
 	return c
+}
+
+// listLinkedURLs keeps a non-voting replica's dashboard from publishing the voters' addresses.
+func (d *Deployment) listLinkedURLs(instance *Instance) (urls []string) {
+	for _, other := range d.GetInstances(Node) {
+		if other.IsNonVoting || !instance.IsNonVoting {
+			urls = append(urls, other.GetRPCURL())
+		}
+	}
+	return urls
 }
 
 // configureTimeline gives a non-voting replica only public URLs. A voter of an existing chain watches its own node,

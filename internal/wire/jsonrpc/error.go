@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"arbiter/internal/wire/redact"
 	"arbiter/protocol"
 )
 
@@ -50,14 +51,14 @@ func ConvertError(err error) *Error {
 	if !ok {
 		cause = &protocol.Error{Reason: protocol.ReasonOutcomeUnknown, Message: err.Error()}
 	}
-	code := CodeRejected
+	code, message := CodeRejected, cause.Message
 	switch {
 	case cause.Reason == protocol.ReasonMalformed:
 		code = CodeInvalidParams
 	case cause.Reason == protocol.ReasonOverloaded:
 		code = CodeLimitExceeded
-	case cause.Reason.IsRetryable():
-		code = CodeUnavailable
+	case cause.Reason.IsRetryable(): // It can quote the failure of a peer, a rollup node or a signer.
+		code, message = CodeUnavailable, redact.Addresses(message)
 	}
-	return &Error{Code: code, Message: cause.Message, Data: ErrorData{cause.Reason}}
+	return &Error{Code: code, Message: message, Data: ErrorData{cause.Reason}}
 }

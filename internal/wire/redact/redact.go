@@ -5,6 +5,7 @@ package redact
 import (
 	"cmp"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -39,6 +40,24 @@ func Error(err error, address string) error {
 		message = strings.ReplaceAll(message, secret, placeholder)
 	}
 	return &redactedError{message: message, cause: err}
+}
+
+// addressPattern matches the forms in which the errors of net, net/http, crypto/x509 and gRPC name a host.
+var addressPattern = regexp.MustCompile(strings.Join([]string{
+	`\b[a-z]+://[^\s"]+`,
+	`\[[[:xdigit:].]*:[[:xdigit:].]*:[^\]\s]*\](:\d+)?`,
+	`\b\d{1,3}(\.\d{1,3}){3}(:\d+)?`,
+	`\b[\w.-]*[a-z][\w.-]*:\d{2,5}\b`,
+	`\blookup [^\s:]+`,
+	`\bvalid for [^"\n]*, not [^\s"]+`,
+}, "|"))
+
+// Addresses returns the text of an error without any URL, IP address or host name, for a response to the public.
+func Addresses(text string) string {
+	if !strings.Contains(text, ":") { // Those errors all have one, and a flood of other errors must stay cheap.
+		return text
+	}
+	return addressPattern.ReplaceAllLiteralString(text, placeholder)
 }
 
 // listSecrets returns the private parts of address in each form in which they can be printed, longest first.

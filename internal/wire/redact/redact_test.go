@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +43,18 @@ func TestErrorHidesEveryPositionOfAKey(t *testing.T) {
 		require.ErrorIs(t, err, io.EOF)
 	}
 	require.NoError(t, Error(nil, server.URL))
+}
+
+func TestAddressesLeavesNoHost(t *testing.T) {
+	for text, expected := range map[string]string{
+		"node-2: dial tcp 10.0.0.2:7401: i/o timeout":     "node-2: dial tcp *: i/o timeout",
+		"read tcp [fd00::1]:4000->[fe80::2%eth0]:7401: x": "read tcp *->*: x",
+		`Post "https://kms.corp/v1/key": EOF`:             `Post "*": EOF`,
+		"dial tcp: lookup db.corp on 10.0.0.53:53: x":     "dial tcp: * on *: x",
+		"op-node.corp:9545 has failed":                    "* has failed",
+		"x509: certificate is valid for a, b, not c.corp": "x509: certificate is *",
+		"epoch 7: 1 of 3 voters signed at 12:30:45":       "epoch 7: 1 of 3 voters signed at 12:30:45",
+	} {
+		require.Equal(t, strings.ReplaceAll(expected, "*", placeholder), Addresses(text))
+	}
 }
