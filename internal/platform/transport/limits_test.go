@@ -118,12 +118,21 @@ func writeHeaders(framer *http2.Framer, streamID uint32, path string) error {
 		http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true})
 }
 
-func requireClosure(t *testing.T, framer *http2.Framer) {
-	var err error
-	for err == nil {
-		_, err = framer.ReadFrame()
+// readUntilError answers pings, so that the server's keepalive does not close the connection.
+func readUntilError(framer *http2.Framer) error {
+	for {
+		frame, err := framer.ReadFrame()
+		if ping, isPing := frame.(*http2.PingFrame); err == nil && isPing && !ping.IsAck() {
+			err = framer.WritePing(true, ping.Data)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func requireClosure(t *testing.T, framer *http2.Framer) {
+	require.NotErrorIs(t, readUntilError(framer), os.ErrDeadlineExceeded)
 }
 
 func requireEcho(t *testing.T, stream grpc.ClientStream, size int) {

@@ -57,13 +57,7 @@ func TestCertificateOfALimitedRoleKeepsFewConnections(t *testing.T) {
 	closures := make(chan error, roleBacklogSize/connectionSize+1)
 	for range cap(closures) {
 		framer := s.openFramer()
-		go func() {
-			var err error
-			for err == nil {
-				_, err = framer.ReadFrame()
-			}
-			closures <- err
-		}()
+		go func() { closures <- readUntilError(framer) }()
 	}
 	require.NotErrorIs(t, <-closures, os.ErrDeadlineExceeded)
 }
