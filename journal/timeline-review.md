@@ -47,7 +47,7 @@ A worker's short host name stays public, because the timeline has to name the ma
 
 - The fault runs' random damage skips `timeline/`. It then has the same candidates and the same random draws as before that
   directory existed, so it is as strict.
-- The five causes passed 4 times each with the race detector, 3 of them with six deployments at once. In those 3, the slot of the
+- The five causes passed 5 times each with the race detector, 3 of them with six deployments at once. In those 3, the slot of the
   test for too few slots got about a third of a core, and the true verdict was `slow_worker` on the executor, so the previous test
   would have failed. It now accepts that verdict if the tasks' records show under two thirds of a core.
 - Two new tests of closed connections passed without the limit, after 20 s: the server's keepalive closed them. The helper now answers
