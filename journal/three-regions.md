@@ -108,6 +108,25 @@ One run each, with the combined attack on seven shared cores, which starved the 
 No peer became unreachable while it was only slow. The slow followers still log a silent leader about once in each round trip, probably because
 TCP delivers in bursts. Their pre-votes are refused.
 
+## The second run passed
+
+At 6e331303, on new machines of the same sizes. The leader's region c (one voter) was slowed for 12 s, then the next leader's region b (two
+voters) for 18 s, and then the leader's region c was cut off. The combined attack ran throughout, with 114,000 junk messages a minute and 11 floods.
+
+| recovery | measured | limit |
+|---|---|---|
+| the leader's region slows down, the worse of the two | 1.54 s without a write | 2 s |
+| the leader's region is cut off | 1.13 s | 2 s |
+| the archive's lag when all disks were lost | 244 ms; 114 acknowledged writes were lost | 1 s |
+| `arbiter restore` | 4.6 s | none |
+| the first write after the restore | 1.13 s | 2 s |
+| the first root after it | 11.2 s | the window of 10 s, plus P for each bond |
+| an honest proposal, outside faults | 615 ms | 890 ms |
+
+The checker found no violation in 390,342 acknowledged writes and 3,548 epochs. There were three elections, one for each fault. It is one run, and the
+region that was cut off had one voter, against two in the first run. It precedes the fixes for partial partitions below, and those of
+[the archive's review](archive-review.md), after which the leader reads `head` before each segment.
+
 ## Tests of the adaptive timeout and of hedging
 
 These followed the fixes above, and were written without the author of [those two changes](failover.md#a-timeout-that-follows-the-measured-delays).

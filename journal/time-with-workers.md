@@ -141,3 +141,34 @@ One run of each at c2358e8, to see whether the fleet has cost them anything. The
 | 20,000 roots | 0.48-2.94 s | 0.62 s | 31-57 s; 28 s |
 
 With the lost host the worst acknowledgement still took **533 ms**. The rows with 500 identities and with `--validity` were not repeated.
+
+## After the second and third reviews
+
+One run of each row of `scripts/fleet-targets.sh`. The first three rows ran at db2b5957, and the others at 665596c2, beside each other.
+
+| Row | Target | Measured |
+|---|---|---|
+| 1,000 attackers, from the first wrong proposal | 25 s | 22.7 s |
+| validity backlog | 38 s | 36.6 s, with a scheduler of 1.50 cores and 395 MB |
+| one attacker in it, from its proposal | 6 s | 3.9 s |
+| 100 new workers | 3 s | 1.8 s |
+| one worker 50 times slower; two 5 times slower | 2 s more | 0.0; 0.4 s |
+| churn | 1.25 times the limit | 1.17 |
+| the scheduler is killed; the only prover is | 2 s more | 1.2; 0 s |
+| a tenth lies | 1.3 times | 1.10 |
+| three provers | 2% more proofs | none |
+
+After the third review had limited the workers' messages, the backlog took **53.1 s** on a VM of which about 10 cores were withheld, and 36.1 s
+on a quiet machine, with 1.45 cores and 412 MB. I take the first for starvation, but did not show that the limit had no part in it.
+
+The rows of three hosts, alternating with 5f16b6e on one machine with 32 cores:
+
+| Row | 5f16b6e | e8ee8b92 | Target |
+|---|---|---|---|
+| a host is lost: the delay | 4.87; 4.20; 4.32 s | 4.17; 4.39; 4.22 s | 7 s |
+| its worst acknowledgement | **756; 522; 567 ms** | 157; 173; 162 ms | 250 ms |
+| 500 identities | not run | **63.5; 84.7; 71.6 s** | 62 s |
+| the time for which the cores waited for the hypervisor in that run and the one before it | | 29; 513; 195 s | |
+
+So the 500 identities still miss, by 1.5 s at best. That run used 1,234 s of CPU time, which is 58.8 s on 21 slots, and the withheld time is up to another
+1.4 s. On a VM of which nearly half was withheld they took 113 s, and the lost host's acknowledgement 695 ms, so a starved host keeps the long timeout.
