@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/consensus/peerapi"
@@ -49,6 +50,7 @@ func (p *prober) sendProbesIfDue(voterIDs []uint64) {
 		targets[id] = target
 		node.router.sendMessages(&raftpb.Message{
 			Type: peerapi.MsgProbe.Enum(), From: &node.id, To: &id, Index: new(uint64(node.now)),
+			Reject: new(node.status.Lead != raft.None),
 		})
 	}
 	p.targets = targets

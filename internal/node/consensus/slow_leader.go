@@ -230,12 +230,23 @@ func (d *slowLeaderDetector) addComplaint(voterID uint64, proposed dismissal) {
 	d.complaints[voterID] = complaint{proposed, d.node.now + complaintTicks*d.elector.getTickInterval()}
 }
 
+// lostLeaderLatency is that of a complaint which a pre-vote implies.
+const lostLeaderLatency = time.Duration(math.MaxInt64)
+
 // observePreVote counts a voter that has lost the leader as complaining, until its next pre-vote is due. Otherwise a
 // leader that is cut off from some voters, and slow toward the others, would have neither kind of majority against it.
 func (d *slowLeaderDetector) observePreVote(request *raftpb.Message) {
 	if request.GetTerm() == d.term+1 {
-		proposed := dismissal{term: d.term, latency: math.MaxInt64}
+		proposed := dismissal{term: d.term, latency: lostLeaderLatency}
 		d.complaints[request.GetFrom()] = complaint{proposed, d.node.now + d.elector.electionTimeout}
+	}
+}
+
+// withdrawPreVote ends the complaint of a voter that has found the leader since its pre-vote, as after a restart. One
+// other voter's complaint would otherwise replace a leader that serves a majority.
+func (d *slowLeaderDetector) withdrawPreVote(probe *raftpb.Message) {
+	if probe.GetReject() && d.complaints[probe.GetFrom()].latency == lostLeaderLatency {
+		delete(d.complaints, probe.GetFrom())
 	}
 }
 
@@ -254,6 +265,7 @@ func (d *slowLeaderDetector) handleMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case peerapi.MsgProbe:
 		d.prober.answerProbe(message)
+		d.withdrawPreVote(message)
 	case peerapi.MsgProbeResp:
 		d.prober.recordAnswer(message)
 	case peerapi.MsgComplaint:

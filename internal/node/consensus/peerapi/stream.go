@@ -12,7 +12,8 @@ import (
 
 // The types below extend those of Raft. Their messages have no Term, so an earlier version ignores them.
 const (
-	// MsgProbe and MsgProbeResp have the time of the probe in Index, on its sender's clock.
+	// MsgProbe and MsgProbeResp have the time of the probe in Index, on its sender's clock. A probe has Reject if
+	// its sender knows a leader.
 	MsgProbe raftpb.MessageType = 100 + iota
 	MsgProbeResp
 	// MsgComplaint says that its sender finds the leader of LogTerm slow, and MsgDismissal that a majority does. Index
