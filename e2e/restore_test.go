@@ -54,8 +54,11 @@ func (h *harness) proposeWrongSibling(attacker *protocol.Signer) protocol.Result
 	}
 }
 
-// stopBridge returns the record of a bridge that has caught up, which a bridge has when it first reports ready.
+// stopBridge returns the record of a bridge that has caught up. A bridge has the lists when it first reports ready, but
+// it may lack the newest root.
 func (h *harness) stopBridge() protocol.BridgeRecord {
+	_, err := h.selectBridge(0).bridge.WaitForRoot(h.ctx, h.getSummary().ResolvedEpoch)
+	require.NoError(h.t, err)
 	process := h.GetProcesses(deployment.Bridge)[0]
 	process.Kill()
 	require.NoError(h.t, h.Start(h.ctx, deployment.Bridge))

@@ -109,3 +109,11 @@ The next one, at 8afacce, passed in 710 s.
 With the archive, the timeline and the upgrade tests there are 255 jobs. The first complete run, at db2b5957, took 833 s and failed one.
 viem's `getWithdrawalStatus` reads `finalizedWithdrawals` before it calls `checkWithdrawal`, and throws if a finalizer's block comes between
 the two. Any wallet that polls beside a finalizer can meet that, so both examples now read the status a second time, which must see the payment.
+
+The second, at 665596c2, took 835 s and failed two of 260 jobs:
+
+- `TestChainContinuesWhileFollowersCannotCallTheSequencer` was right, and failed in every repetition. The change for partial partitions counts a
+  pre-vote as a complaint for one election timeout. A voter that had just restarted sent one, and then followed the leader. One real complaint
+  completed a majority with it, and replaced a leader that served a majority. That change had been tested without the rollup's package. A probe now
+  says whether its sender knows a leader, which withdraws its pre-vote. The test then passed 36 of 36 runs with the race detector.
+- `TestRestoreFromStaleBackupAgreesWithTheBridge` took a ready bridge for one with the newest root, although readiness allows a short lag. It now waits for that root.
