@@ -172,3 +172,7 @@ The rows of three hosts, alternating with 5f16b6e on one machine with 32 cores:
 
 So the 500 identities still miss, by 1.5 s at best. That run used 1,234 s of CPU time, which is 58.8 s on 21 slots, and the withheld time is up to another
 1.4 s. On a VM of which nearly half was withheld they took 113 s, and the lost host's acknowledgement 695 ms, so a starved host keeps the long timeout.
+
+One more run of each on a quiet VM, at 665596c2: one attacker 3.32 s, `expensive` 9.90 s and 20,000 roots 1.16 s. Their worst acknowledgements took
+**469**, 244 and 59 ms. The first is undiagnosed. The machine waited for its disk in the first two runs, which share it among all three hosts and
+began by writing the chain and three caches. 400,000 withdrawals were paid in 10.2 s, and 1,000,000 with a lost host in 28.8 s. Roots were at most 69 ms late meanwhile.
