@@ -176,3 +176,4 @@ So the 500 identities still miss, by 1.5 s at best. That run used 1,234 s of CPU
 One more run of each on a quiet VM, at 665596c2: one attacker 3.32 s, `expensive` 9.90 s and 20,000 roots 1.16 s. Their worst acknowledgements took
 **469**, 244 and 59 ms. The first is undiagnosed. The machine waited for its disk in the first two runs, which share it among all three hosts and
 began by writing the chain and three caches. 400,000 withdrawals were paid in 10.2 s, and 1,000,000 with a lost host in 28.8 s. Roots were at most 69 ms late meanwhile.
+On that VM, `--validity` with a block a second took 1.36 s. The 500 identities took **63.4 s** with 22 s withheld, and their worst acknowledgement **252 ms**.
