@@ -5,7 +5,7 @@
 // than this process has gets all of them.
 //
 // When a job ends, schedule prints its duration and its output. A failure stops no other job, and makes the exit
-// status 1.
+// status 1. The output ends with the assertions of each failed job, because a reader may keep only its end.
 package main
 
 import (

@@ -23,6 +23,7 @@ type finishedJob struct {
 func runJobs(ctx context.Context, jobs []job, cpus []int, run runFunction, output io.Writer) error {
 	start, freeCPUs, finished := time.Now(), slices.Clone(cpus), make(chan finishedJob)
 	var failedNames []string
+	var excerpts strings.Builder
 	waitForJob := func() {
 		f := <-finished
 		freeCPUs = append(freeCPUs, f.cpus...)
@@ -30,6 +31,7 @@ func runJobs(ctx context.Context, jobs []job, cpus []int, run runFunction, outpu
 		if f.err != nil {
 			verdict = fmt.Sprintf("FAILED (%v)", f.err)
 			failedNames = append(failedNames, f.name)
+			fmt.Fprintf(&excerpts, "== Failure of %s:\n%s", f.name, extractFailures(f.output))
 		}
 		fmt.Fprintf(output, "== %s %s in %.1f s on %d CPUs (start at %.0f s, CPU time %.0f s)\n%s", f.name, verdict,
 			time.Since(f.start).Seconds(), len(f.cpus), f.start.Sub(start).Seconds(), f.cpuTime.Seconds(), f.output)
@@ -52,6 +54,7 @@ func runJobs(ctx context.Context, jobs []job, cpus []int, run runFunction, outpu
 	for len(freeCPUs) < len(cpus) {
 		waitForJob()
 	}
+	fmt.Fprint(output, excerpts.String())
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

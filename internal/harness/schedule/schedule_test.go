@@ -67,7 +67,21 @@ func TestFailureIsReportedWithItsOutputAndStopsNoOtherJob(t *testing.T) {
 	jobs := []job{{1, "first", "echo reason >&2; false | cat; echo unreachable"}, {1, "second", "echo done"}}
 	var output strings.Builder
 	require.EqualError(t, runJobs(t.Context(), jobs, cpus[:1], runCommand, &output), "1 of 2 jobs failed: first")
-	assert.Regexp(t, `^== first FAILED \(exit status 1\) .*\nreason\n== second passed .*\ndone\n$`, output.String())
+	assert.Regexp(t, `^== first FAILED \(exit status 1\) .*\nreason\n== second passed .*\ndone\n`+
+		`== Failure of first:\n  reason\n$`, output.String())
+}
+
+func TestExcerptHasTheAssertionsAndNoProcessLog(t *testing.T) {
+	noise := strings.Repeat("noise\n", 100)
+	output := noise + "\tError Trace:\ta_test.go:1\n\tError:\tNot equal\n    a.go:2: log of node-1:\n" + noise +
+		"    a.go:3: data race in node-2:\n\tRead at 0x1\n    a.go:2: log of node-3:\n" + noise
+	assert.Equal(t, "  Error Trace:\ta_test.go:1\n  Error:\tNot equal\n  a.go:3: data race in node-2:\n  Read at 0x1\n",
+		extractFailures([]byte(output)))
+
+	longLine := "panic: " + strings.Repeat("x", 10*maxLineLength) + "\n"
+	assert.Equal(t, strings.Repeat("  "+longLine[:maxLineLength]+"\n", maxExcerptLines),
+		extractFailures([]byte(strings.Repeat(longLine, 100))))
+	assert.Equal(t, strings.Repeat("  noise\n", linesPerFailure-1)+"  last\n", extractFailures([]byte(noise+"last")))
 }
 
 func TestCancellationStartsNoFurtherJob(t *testing.T) {
