@@ -24,13 +24,13 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # The import order of docs/architecture.md. Each layer lists the directories of this module that it may import.
+      # The import order of docs/concepts/architecture.md. Each layer lists the directories of this module that it may import.
       rules:
         wire:
           files: ["**/internal/wire/**", "!**/internal/wire/jsonrpc/**", "!$test"]
           <<: &only-allowed
             list-mode: lax
-            deny: [{ pkg: arbiter/, desc: "the import order in docs/architecture.md forbids it" }]
+            deny: [{ pkg: arbiter/, desc: "the import order in docs/concepts/architecture.md forbids it" }]
           allow:
             - arbiter/internal/wire
         protocol:

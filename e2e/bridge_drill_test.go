@@ -84,7 +84,7 @@ func (h *harness) attachDeployment(directory string) *harness {
 	return &harness{Devnet: network, t: h.t, ctx: h.ctx}
 }
 
-// The steps are those of "Recover from a wrong root" in docs/bridge.md.
+// The steps are those of "Recover from a wrong root" in docs/concepts/bridge.md.
 func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testing.T) {
 	options := newQuickOptions()
 	options.Bridge.WaitForClaims = true

@@ -20,7 +20,7 @@ import (
 	"arbiter/protocol"
 )
 
-// drill runs the commands of docs/governance.md against a devnet.
+// drill runs the commands of docs/runbooks/governance.md against a devnet.
 type drill struct{ *harness }
 
 func (d drill) waitUntil(description string, condition func() bool) {

@@ -19,8 +19,8 @@ import (
 	"arbiter/protocol"
 )
 
-// The steps are those of docs/op-stack.md. The devnet's own deployment, of which no service runs, has created the
-// portal, and stands for the chain's present fault proofs.
+// The steps are those of docs/runbooks/op-stack.md. The devnet's own deployment, of which no service runs, has created
+// the portal, and stands for the chain's present fault proofs.
 func TestOpStackOperatorTakesOverARunningChain(t *testing.T) {
 	chain := startOpStackHarness(t, newOpStackOptions())
 	portal := chain.contracts.Portal.Address

@@ -39,7 +39,8 @@ type governedChain struct {
 	contracts    *l1.Contracts
 }
 
-// The steps are those of docs/op-stack.md and docs/keys.md. No service restarts, and no user sends an L1 transaction.
+// The steps are those of docs/runbooks/op-stack.md and docs/runbooks/keys.md. No service restarts, and no user sends an
+// L1 transaction.
 func TestOpStackPaysWithExternalKeysThroughADisputeAndItsChainsUpgrades(t *testing.T) {
 	token, kms, failingKMS := keystest.NewToken(t), keystest.StartKMS(t), keystest.StartKMS(t)
 	g := startGovernedChain(t)

@@ -47,7 +47,7 @@ func startPruningProxy(t *testing.T, nodeURL string, first, last *atomic.Uint64)
 	return server.URL
 }
 
-// The steps are those of docs/op-stack.md, of "Replace a lost host" and of "Restore a cluster".
+// The steps are those of docs/runbooks/op-stack.md, of "Replace a lost host" and of "Restore a cluster".
 func TestOpStackHostIsReplacedAndTheClusterRestored(t *testing.T) {
 	chain := startOpStackHarness(t, newOpStackOptions())
 	chain.waitForCheckpoints(chain.rollup, 1)

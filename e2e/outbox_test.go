@@ -12,8 +12,8 @@ import (
 	"arbiter/protocol"
 )
 
-// consumeOutbox is the payer of docs/bridge.md, after the loss of its cursor. payments stands for a payment system that
-// takes an idempotency key.
+// consumeOutbox is the payer of docs/concepts/bridge.md, after the loss of its cursor. payments stands for a payment
+// system that takes an idempotency key.
 func (h *harness) consumeOutbox(payments map[protocol.Hash]protocol.Amount) {
 	accepted := []protocol.Root{{ClaimID: h.Domain.GenesisHash}}
 	for release, err := range client.IterateItems(h.ctx, h.Client.GetReleases, 1) {

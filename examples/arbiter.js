@@ -1,4 +1,4 @@
-// A client for the arbiter's public API (docs/api.md).
+// A client for the arbiter's public API (docs/reference/api.md).
 
 import { concat, createClient, getAddress, http, recoverTypedDataAddress, sha256, toHex } from "viem";
 import { setTimeout } from "node:timers/promises";

@@ -1,5 +1,5 @@
 // Usage: node withdraw-l1.js DEVNET_DIR
-// Withdraws from the rollup to L1 through the OP Stack's portal, on a devnet that was started with --l1 (docs/l1.md).
+// Withdraws from the rollup to L1 through the OP Stack's portal, on a devnet that was started with --l1 (docs/concepts/l1.md).
 // It uses only viem's stock actions, and never calls the arbiter. These steps are needed only if no finalizer pays.
 
 import { setTimeout } from "node:timers/promises";

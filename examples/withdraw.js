@@ -1,5 +1,5 @@
 // Usage: node withdraw.js DEVNET_DIR
-// Starts a withdrawal with viem's own OP Stack action, and waits until the bridge has paid it (docs/bridge.md).
+// Starts a withdrawal with viem's own OP Stack action, and waits until the bridge has paid it (docs/concepts/bridge.md).
 
 import { setTimeout } from "node:timers/promises";
 import { parseGwei } from "viem";

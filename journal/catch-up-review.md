@@ -16,7 +16,7 @@ Each test failed before its fix.
 **Wrong guess.** I expected the wait for a comparison to fix the fork. The test still failed 20 times of 20: the source's state had been
 confirmed by the absent voter, so it saw no dispute and exported. Refusing the snapshot would stall a correct member whose only disputer
 is wrong, and making that member suspect could leave no majority. Keeping its files costs only disk space and an alert.
-[A fork that nobody can compare](bug-snapshot-replaces-fork.md) stays open.
+[A fork that nobody can compare](bugs/snapshot-replaces-fork.md) stays open.
 
 ## Attempts that found nothing
 

@@ -132,4 +132,4 @@ that was down for that many entries of ordinary traffic is back a few seconds la
 
 A damaged base is discarded whole, although most of it may be intact. Every timed run had its data in memory, so a cold disk is
 unmeasured: it must read the whole state once on each side, and the receiver's tables twice.
-[bug-snapshot-replaces-fork.md](bug-snapshot-replaces-fork.md) stays open.
+[bugs/snapshot-replaces-fork.md](bugs/snapshot-replaces-fork.md) stays open.

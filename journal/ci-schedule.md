@@ -11,7 +11,7 @@ dependable, and no smaller machine could reproduce its failures.
 
 | Option | For | Against |
 |---|---|---|
-| Lower `-p` and `-parallel` | One line | Tried before (bug-intermittent-tests.md). The failures stayed, and CI got slower |
+| Lower `-p` and `-parallel` | One line | Tried before (bugs/intermittent-tests.md). The failures stayed, and CI got slower |
 | A fixed CPU range for each stage | Only `taskset` | The ranges need retuning as tests are added, and a stage's tests still disturb each other. Not built |
 | `go test -exec` with a wrapper that locks CPUs | Keeps one `go test` | `go test` counts the wait for CPUs against its timeout, and links on the reserved CPUs. Not built |
 | **A job for each package and each end-to-end test, with its own CPUs, files and ports** | A job has the same conditions on every machine, so ten cores test what 32 will do | Reserved CPUs idle while a test waits: they are 42% busy |

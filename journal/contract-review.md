@@ -6,7 +6,7 @@ fuzzer or formal tool.
 ## Scope
 
 The review read `contracts/src`, `internal/l1`, `internal/relayer`, `internal/node/vault`, the signer history in
-`internal/node/replica`, the vault's part of `restore`, the `arbiter l1` commands and `docs/l1.md`.
+`internal/node/replica`, the vault's part of `restore`, the `arbiter l1` commands and `docs/concepts/l1.md`.
 
 Their assumptions were compared with the sources of portal 3.10.0, factory 1.0.0, `Proxy`, `SuperchainConfig`,
 OpenZeppelin's `ECDSA` and `Address`, and viem's game and status actions. For newer portals, the sources were public copies

@@ -60,4 +60,4 @@ registered, and the relayers deliver their whole backlog as soon as the type is 
   have changed, the repair falls back to a new `RootRelay`.
 - If a portal returns to an earlier factory, the relay of that factory resumes, and posts the epochs in between again. It does not check
   them against the successor's.
-- The anchor is unchanged: see "Leave for good" in docs/op-stack.md. That procedure has not run.
+- The anchor is unchanged: see "Leave for good" in docs/runbooks/op-stack.md. That procedure has not run.

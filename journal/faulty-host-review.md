@@ -23,7 +23,7 @@ The tests of the first three show the unsafe draft or installation. The theft th
 
 - **False rollbacks.** A voter could wait instead of becoming suspect, but voters that all wait cannot commit the revocation.
   Requiring two reports fails with one non-voting replica, or two stolen keys. Ignoring the report costs one case: a rollback
-  that only a non-voting replica has seen is logged and no longer prevented. [KD25](bug-KD25.md) closed that case.
+  that only a non-voting replica has seen is logged and no longer prevented. [KD25](bugs/KD25.md) closed that case.
 - **Intermediate sets.** Asking a majority of the replicas does not help, because the run below put a forged membership on all
   of them. Counting the outgoing keys as part of the minority misses a thief who kept last year's key and has a host today.
   The chosen rule needs no true report. Its price is that two voters can no longer be replaced by one action.

@@ -6,7 +6,7 @@
 - **KD42.** A proposal was delayed, another client's retry got `insufficient_bond`, and the first copy acted after a new deposit.
 - **KJ62.** A proven claim was orphaned and proposed again. The same proof then counted as a retry, and the claim stayed unproven.
 
-[bug-KD54.md](bug-KD54.md) and [bug-KJ62.md](bug-KJ62.md) argue that no rule can fix these. Both ask how to refuse or apply the late
+[bugs/KD54.md](bugs/KD54.md) and [bugs/KJ62.md](bugs/KJ62.md) argue that no rule can fix these. Both ask how to refuse or apply the late
 submission. The way out was to change what is true when the first answer is given.
 
 ## Rejections

@@ -24,11 +24,11 @@ These seeds failed. Each missed only a time limit.
 
 | seed | cores | violation | state |
 |---|---|---|---|
-| 88109, 88112 | 6 | `delay_bound` | bug-KD40.md. 88109 passes from rule version 5. |
-| 1 | 6 | `delay_bound`, by 89 ms in one run of five | bug-stalled-signer.md. It passed 12 of 12 on eight cores before that fix, so passing proves little. |
+| 88109, 88112 | 6 | `delay_bound` | bugs/KD40.md. 88109 passes from rule version 5. |
+| 1 | 6 | `delay_bound`, by 89 ms in one run of five | bugs/stalled-signer.md. It passed 12 of 12 on eight cores before that fix, so passing proves little. |
 | 91214 | 6 | `honest_proposal`: 288 ms against 250 | Undiagnosed and not repeated, with 5.9 s of starvation. |
 | 92003, `--combined-attack` | 10 | `honest_proposal`: 2.35 s against 2.25 | Undiagnosed and not repeated, with 7.5 s of starvation. |
-| 98002 | 8 | `delay_bound`, by 115 ms | bug-KD40.md: the leader changed four times within that window. |
+| 98002 | 8 | `delay_bound`, by 115 ms | bugs/KD40.md: the leader changed four times within that window. |
 | 98008 | 8 | `honest_proposal`: 280 ms against 250 | Undiagnosed, with 2 s of starvation. No process logged anything in that interval. |
 | 99038 | 8 | `honest_proposal`: 268 ms | Undiagnosed. |
 | 100006 | 8 | `honest_proposal`: 344 ms | Undiagnosed, with 5.6 s of starvation. |

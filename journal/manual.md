@@ -29,5 +29,5 @@ Removing only those left 25,900 words. The rest came from repetition between pag
 ## A limit whose reason left the manual
 
 A proposal below somebody else's wrong claim risks no bond, because it is orphaned instead of convicted.
-The second cause of [`proposal_limit`](../docs/protocol.md#submissions) keeps such proposals from exhausting a replica. It requires
+The second cause of [`proposal_limit`](../docs/concepts/protocol.md#submissions) keeps such proposals from exhausting a replica. It requires
 a proposer to back every pending ancestor, and an attacker that does so forfeits its bond.

@@ -6,7 +6,7 @@ A model that had written none of [l1-scans.md](l1-scans.md), [portal-pause.md](p
 
 ## Two new tests of whole deployments
 
-`TestOpStackPaysWithExternalKeysThroughADisputeAndItsChainsUpgrades`, called **the upgrade test** below, follows docs/op-stack.md with
+`TestOpStackPaysWithExternalKeysThroughADisputeAndItsChainsUpgrades`, called **the upgrade test** below, follows docs/runbooks/op-stack.md with
 `init --hosts` on three loopback addresses and three op-geth nodes. Every key is in SoftHSM or in one of two local-kms servers, of which one
 takes 50 ms. No file of the deployment is a keystore or a password, before or after. An outsider's wrong claim of epoch 1 is eliminated,
 and L1 gets the right root. Before each of a new lockbox, a migration and a detach, the finalizer has proven a withdrawal that the portal

@@ -44,7 +44,7 @@ from `optimism_rollupConfig`, from the same nodes that the voters check their ro
 
 ## Measurements
 
-The command of docs/op-stack.md at 27f7d03, alternating with the reference rollup at its parent commit, which differs only in a
+The command of docs/runbooks/op-stack.md at 27f7d03, alternating with the reference rollup at its parent commit, which differs only in a
 test. Each run had a new seed, accepted 20,000 wrong roots, eliminated 50 identities with 8 proofs, and had no violation.
 
 | run | reference, excess delay | op-geth, excess delay | op-geth, transactions a second |

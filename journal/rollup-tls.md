@@ -3,7 +3,7 @@
 ## Problem
 
 Agents staked their bonds on roots that they read over plain HTTP, and a majority of three such answers confirms a receipt. Whoever could
-change the traffic of one host could forge all three ([KD30](bug-KD30.md)).
+change the traffic of one host could forge all three ([KD30](bugs/KD30.md)).
 
 ## The certificate
 

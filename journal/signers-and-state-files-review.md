@@ -1,7 +1,7 @@
 # Review of the external signers, the quorum reader and the state files
 
 A model that had written none of [external signers](external-signers.md), the [quorum reader](quorum-reader.md) and the
-[state files](state-files.md) read their changes since 869c424, followed `docs/keys.md`, and ran real processes against
+[state files](state-files.md) read their changes since 869c424, followed `docs/runbooks/keys.md`, and ran real processes against
 SoftHSM and local-kms on loopback. All figures are from 3 cores of a busy AMD EPYC, and from one run each.
 
 ## Clients could cause paid requests without end

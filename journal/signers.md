@@ -14,7 +14,7 @@ Raft is crash-tolerant, so whoever controls one voter can become the leader and 
 | Option | Outcome |
 |---|---|
 | Keep the approved sets in the replicated rules, and read them there | Rejected. A forged snapshot has any rules. |
-| Require an approval only from rule version 3, so that a rolling upgrade can still change voters | Rejected. A forged snapshot says version 2. The price is that a deployment with governors changes no voter between the first upgraded replica and the rise of the version. [KD43](bug-KD43.md) added a way to remove a voter that is lost in that time. |
+| Require an approval only from rule version 3, so that a rolling upgrade can still change voters | Rejected. A forged snapshot says version 2. The price is that a deployment with governors changes no voter between the first upgraded replica and the rise of the version. [KD43](bugs/KD43.md) added a way to remove a voter that is lost in that time. |
 | A separate verifier of the governors' succession | Rejected. It would repeat the rules for pending, cancelled and revoked changes. |
 | Replay the signed actions on an empty state machine | Chosen. A restore already does that, so the verifier is about 20 lines. |
 

@@ -198,7 +198,7 @@ unknown. A wrong guess was a transfer to the slow follower after a slow fsync of
 `--lose-host` freezes its processes, so no connection closes, and the followers wait for `election_timeout`. In four runs on six cores the
 worst honest acknowledgement took 501-525 ms, the worst read 622-755 ms, and a new connection 253-255 ms, which is the client's hedge delay.
 The target of 250 ms needs both timers below about 200 ms. The probes could replace a silent leader that early on a local network. We left it:
-every pause of that length would then cost an election and part of the [time credit](bug-KD40.md), and `election_timeout` would no longer
+every pause of that length would then cost an election and part of the [time credit](bugs/KD40.md), and `election_timeout` would no longer
 mean what its operator has set. [Both timers now adapt](failover.md#a-timeout-that-follows-the-measured-delays).
 
 ## Slow members in CI

@@ -42,6 +42,6 @@ A review truncated the manifests of five small histories at every length: withou
   write, lengths 78 to 140 of 191 drop the last two flush records. The second write is then missing, while the remaining WAL files
   restore the third and the fourth. The bridge and the rollup node use a WAL. `checkWAL` now requires that the batches of the WAL
   continue the manifest's last sequence number without a gap. The test has that history, and fails without the check. It
-  missed a lost WAL file that was written entirely before the manifest's last surviving record: see [KJ5](bug-KJ5.md).
+  missed a lost WAL file that was written entirely before the manifest's last surviving record: see [KJ5](bugs/KJ5.md).
 - A simulated power loss at each write of `Open` was harmless if all or none of the unsynced data survived. With a random half,
-  Pebble itself refused one directory, whose marker named a manifest that did not exist: see [KJ35](bug-KJ35.md).
+  Pebble itself refused one directory, whose marker named a manifest that did not exist: see [KJ35](bugs/KJ35.md).

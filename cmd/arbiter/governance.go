@@ -18,7 +18,7 @@ func newGovernanceCommand() *cli.Command {
 	return &cli.Command{
 		Name:        "governance",
 		Usage:       "change parameters and signers, and revoke keys, with the governors' offline signatures",
-		Description: "Draft a file, have the governors sign it, and submit it. docs/governance.md has the procedures.",
+		Description: "Draft a file, have the governors sign it, and submit it. See docs/runbooks/governance.md.",
 		Commands: []*cli.Command{
 			newGovernanceDraftCommand(), newGovernanceSignCommand(), newGovernanceSubmitCommand(),
 			newGovernanceListCommand(), newGovernanceCancelCommand(),

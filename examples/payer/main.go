@@ -1,4 +1,5 @@
-// Payer prints each withdrawal of a deployment once it may be paid. See "Write your own payer" in docs/bridge.md.
+// Payer prints each withdrawal of a deployment once it may be paid. See "Write your own payer" in
+// docs/concepts/bridge.md.
 //
 // Usage: payer HOLD GENESIS_HASH URL,URL,... SIGNER,SIGNER,...
 package main

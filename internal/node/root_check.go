@@ -20,7 +20,7 @@ type RootCheckConfig struct {
 	RollupURLs []string           `toml:"rollup_urls,omitempty" comment:"This host's rollup node. The voter signs only roots that it has computed, or a majority of several."`
 	Signers    []protocol.Address `toml:"signers,omitempty" comment:"Key addresses of the voters. Their certificate replaces the check of epochs that the rollup node lacks."`
 	// UnsafeSkipRootCheck serves benchmarks without a rollup, and the attacker of a fault run. One voter with it counts
-	// as a faulty host. See journal/bug-KD20.md.
+	// as a faulty host. See journal/bugs/KD20.md.
 	UnsafeSkipRootCheck bool `toml:"unsafe_skip_root_check,omitempty" comment:"For tests only. The voter signs every resolved root, also a wrong one."`
 }
 

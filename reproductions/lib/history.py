@@ -117,7 +117,7 @@ def encode_withdrawal_call(target, data=b""):
 
 
 class Domain:
-    """Signs submissions from the type definitions in docs/api.md alone."""
+    """Signs submissions from the type definitions in docs/reference/api.md alone."""
 
     def __init__(self, chain_id, genesis_hash):
         self.separator = encode_value("EIP712Domain", {"name": "Arbiter", "version": "1", "chainId": chain_id, "salt": genesis_hash})

@@ -24,7 +24,8 @@ const repositoryRoot = "../../.."
 var anchorPunctuation = regexp.MustCompile(`[^\pL\pN _-]`)
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "examples/*.md"} {
+	patterns := []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "examples/*.md"}
+	for _, pattern := range patterns {
 		paths, err := filepath.Glob(filepath.Join(repositoryRoot, pattern))
 		require.NoError(t, err)
 		require.NotEmpty(t, paths, pattern)

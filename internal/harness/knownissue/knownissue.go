@@ -7,7 +7,7 @@ import "testing"
 func ExpectFailure(t testing.TB, isReproduced bool, symptom string) {
 	t.Helper()
 	if !isReproduced {
-		t.Fatalf("%q was not reproduced: make this a regression test, and remove the README's known issue", symptom)
+		t.Fatalf("%q was not reproduced: make this a regression test, and remove it from docs/known-issues.md", symptom)
 	}
 	t.Skip("known issue: " + symptom)
 }

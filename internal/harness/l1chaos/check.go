@@ -18,7 +18,7 @@ import (
 	"arbiter/protocol"
 )
 
-// The limits of "Faults on L1" in docs/testing.md.
+// The limits of "Faults on L1" in docs/reference/testing.md.
 const (
 	maxRootBlocks           = 2
 	maxRootBlocksAfterFault = 3

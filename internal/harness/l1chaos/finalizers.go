@@ -25,7 +25,7 @@ const (
 	finalizerMinWei = 2 * params.Ether / 1000
 	// finalizerGasPerBlock is low enough for the backlog after an outage to reach it.
 	finalizerGasPerBlock = 6_000_000
-	// maxPaymentBlocks is the limit of "Faults on L1" in docs/testing.md.
+	// maxPaymentBlocks is the limit of "Faults on L1" in docs/reference/testing.md.
 	maxPaymentBlocks = 12
 )
 

@@ -219,7 +219,7 @@ func TestCertificatesOfOldAndNewRootsFollowTheSigners(t *testing.T) {
 }
 
 func TestEveryMethodAndSubmissionKindIsDocumented(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/api.md")
+	manual, err := os.ReadFile("../../../docs/reference/api.md")
 	require.NoError(t, err)
 	var names []string
 	for _, method := range api.ListMethods() {

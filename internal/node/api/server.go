@@ -1,5 +1,5 @@
 // Package api serves a replica's public API: JSON-RPC over HTTP and WebSocket, the REST routes and the dashboard.
-// All work on behalf of a client runs under package admission. docs/api.md is the reference.
+// All work on behalf of a client runs under package admission. docs/reference/api.md is the reference.
 package api
 
 import (

@@ -130,7 +130,7 @@ func (l *leadership) adoptReading(message *raftpb.Message) {
 }
 
 // appendTimeCredit continues the previous leader's clock, so that changes of leader do not delay a deadline. Nobody
-// could submit during an election, so the machine limits the sum of the credits. See journal/bug-KD40.md.
+// could submit during an election, so the machine limits the sum of the credits. See journal/bugs/KD40.md.
 func (l *leadership) appendTimeCredit(uptime time.Duration, applied *AppliedState) {
 	credit := min(l.lastReading.getTimeCredit(uptime, applied.Time), applied.AvailableTimeCredit)
 	if credit < time.Millisecond {

@@ -1,4 +1,4 @@
-// The parts of the public API (docs/api.md) that the dashboard reads. Only tsc uses this file.
+// The parts of the public API (docs/reference/api.md) that the dashboard reads. Only tsc uses this file.
 declare namespace Api {
   /** A hex quantity, hash or address. */
   type Hex = string;

@@ -1,6 +1,6 @@
 // Command openrpc writes the OpenRPC description of the replica's API to the path in its argument. It runs in the
 // repository's root, and has three sources: the registered methods with their Go types, the comments in protocol/,
-// and the tables of methods in docs/api.md.
+// and the tables of methods in docs/reference/api.md.
 package main
 
 import (
@@ -35,7 +35,7 @@ func main() {
 }
 
 func writeDocument(path string) error {
-	manual, manualErr := os.ReadFile("docs/api.md")
+	manual, manualErr := os.ReadFile("docs/reference/api.md")
 	schemas, schemasErr := newSchemaSet("protocol")
 	if err := errors.Join(manualErr, schemasErr); err != nil {
 		return err
@@ -129,5 +129,5 @@ func findSummary(manual, methodName string) (string, error) {
 			return prefix + linkPattern.ReplaceAllString(cells[1], "$1") + ".", nil
 		}
 	}
-	return "", fmt.Errorf("no table in docs/api.md has a row for %s", methodName)
+	return "", fmt.Errorf("no table in docs/reference/api.md has a row for %s", methodName)
 }
