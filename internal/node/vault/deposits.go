@@ -31,7 +31,7 @@ type finalizedDeposits struct {
 // are at different blocks, the replica with the least advanced node of some majority is the one that succeeds.
 func (s *Service) creditDeposits(ctx context.Context) error {
 	deposits, err := s.readFinalizedDeposits(ctx)
-	s.finalized.Store(&deposits)
+	s.finalized.Store(new(deposits)) // A copy of the slice header, because deposits is shortened below.
 	if len(deposits) == 0 {
 		return err
 	}

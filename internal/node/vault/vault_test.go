@@ -150,9 +150,12 @@ func TestDepositFromL1ToItsPayout(t *testing.T) {
 		require.NoError(t, errors.Join(bonds.CreditDeposits(roundContext), roundContext.Err()))
 		replica.majorityError = nil
 		finalizeDeposit()
+		secondHash := protocol.ChainDeposit(depositHash, depositor.Address(), l1test.Ether)
+		thirdHash := protocol.ChainDeposit(secondHash, depositor.Address(), l1test.Ether)
 		for _, expected := range []protocol.Uint64{2, 3} {
 			require.NoError(t, bonds.CreditDeposits(ctx))
 			require.Equal(t, expected, replica.machine.Summary().DepositCount)
+			require.NoError(t, bonds.CheckDeposits(ctx, 3, thirdHash), "a deposit that this replica has not requested")
 		}
 	})
 }
