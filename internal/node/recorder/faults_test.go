@@ -75,6 +75,18 @@ func TestEpochThatARollbackHasReopenedIsRecordedAgain(t *testing.T) {
 	assert.Empty(t, result.Tasks)
 }
 
+func TestEpochWhoseFileACrashHasLeftEmptyIsRecorded(t *testing.T) {
+	directory, nowUnixMs := t.TempDir(), time.Now().UnixMilli()
+	r := openRecorder(t, directory, Config{})
+	r.history.applyState(newState(0, 10_000, 1, 0), nowUnixMs)
+	r.saveChanges()
+	require.NoError(t, os.Truncate(r.store.getPath(2, entrySuffix), 0))
+
+	r = openRecorder(t, directory, Config{})
+	r.history.applyState(newState(10_000, 10_000, 2, 2), nowUnixMs)
+	assert.NotNil(t, r.findTimeline(2, false))
+}
+
 func TestFailedWritesAreLoggedOnceAndRepeated(t *testing.T) {
 	r := openRecorder(t, t.TempDir(), Config{})
 	var log bytes.Buffer

@@ -102,13 +102,14 @@ func (s store) loadHistory() *history {
 	}
 	epochs := s.listEpochs(entrySuffix)
 	for _, epoch := range slices.Backward(epochs) {
-		h.lastEpoch = max(h.lastEpoch, epoch)
 		entry := s.loadEntry(epoch)
-		if entry != nil && entry.IsClosed && epoch+recentCount <= h.lastEpoch {
-			break // Epochs close in their order.
-		} else if entry != nil {
-			h.entries[epoch] = entry
+		if entry == nil { // A crash can leave the newest file empty. lastEpoch omits it, so it is recorded again.
+			continue
 		}
+		if h.lastEpoch = max(h.lastEpoch, epoch); entry.IsClosed && epoch+recentCount <= h.lastEpoch {
+			break // Epochs close in their order.
+		}
+		h.entries[epoch] = entry
 	}
 	return h
 }
