@@ -50,8 +50,8 @@ type Genesis struct {
 
 // Vault is the file form of protocol.Vault.
 type Vault struct {
-	L1ChainID uint64           `toml:"l1_chain_id"`
-	Address   protocol.Address `toml:"address"`
+	L1ChainID uint64           `toml:"l1_chain_id" comment:"Chain ID of L1."`
+	Address   protocol.Address `toml:"address" comment:"Address of the vault on L1."`
 }
 
 // LoadGenesis reads a genesis file and returns its signature domain.
