@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
 )
@@ -170,7 +171,7 @@ func (p *testPayer) requirePaidWithin(duration time.Duration, expected ...protoc
 }
 
 func TestPaymentsWaitForTheirOwnHoldAndOmitUnprovenReleases(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		outbox := new(fakeOutbox)
 		outbox.resolveEpoch()
 		first := outbox.listRelease(1, 0)
@@ -193,7 +194,7 @@ func TestPaymentsWaitForTheirOwnHoldAndOmitUnprovenReleases(t *testing.T) {
 }
 
 func TestPaymentsObeyThePauseAndTheDenialOfAMajority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		outbox, majority := new(fakeOutbox), new(fakeOutbox)
 		var hashes []protocol.Hash
 		for _, replica := range []*fakeOutbox{outbox, majority} {
@@ -211,7 +212,7 @@ func TestPaymentsObeyThePauseAndTheDenialOfAMajority(t *testing.T) {
 }
 
 func TestPaymentsStartAgainAfterARestoreAndEndAtAFork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		outbox := new(fakeOutbox)
 		outbox.resolveEpoch()
 		first := outbox.listRelease(1, 0)
@@ -245,7 +246,7 @@ func TestOneLyingReplicaNeitherHidesNorRepeatsAPayment(t *testing.T) {
 		"wrong number":  func(o *fakeOutbox) { o.changePage = func(items page) page { return items[1:] } },
 	} {
 		for _, ruleVersion := range []protocol.Uint64{protocol.RuleVersion4, protocol.RuleVersion5} {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				t.Logf("%s under rule version %d", name, ruleVersion)
 				honest := &fakeOutbox{ruleVersion: ruleVersion}
 				liar := &fakeOutbox{ruleVersion: ruleVersion, voters: honest}
@@ -264,7 +265,7 @@ func TestOneLyingReplicaNeitherHidesNorRepeatsAPayment(t *testing.T) {
 }
 
 func TestCertificateFromBeforeAPauseDoesNotEndIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		voters := new(fakeOutbox)
 		liar := &fakeOutbox{ruleVersion: protocol.RuleVersion5, voters: voters}
 		reader := newTestReader(liar)

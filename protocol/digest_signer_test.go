@@ -5,17 +5,17 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
 )
 
 func TestSignDigestsOverlapsSlowRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		key := protocol.GenerateSigner()
 		signer := protocoltest.NewFaultySigner(key)
 		signer.SetHook(func(context.Context) error {

@@ -3,12 +3,12 @@ package audit_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/audit"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -26,7 +26,7 @@ func TestRootListJoinsPagesAndEndsAtAnUncertifiedRoot(t *testing.T) {
 		page.Next = &from
 		return page, nil
 	}
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for limit, expectedCount := range map[int]int{300: 300, 1000: certifiedEpoch} {
@@ -50,7 +50,7 @@ func TestDefaultRootListStartsBeforeTheUncertifiedRoots(t *testing.T) {
 		}
 		return page, ctx.Err()
 	}
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		check := protocol.RootCheck{ConfirmedEpoch: certifiedEpoch, Problem: "the rollup node disagrees"}
 		require.EqualValues(t, 31, audit.SelectCertifiedStart(t.Context(), getPage, check, 60, 20))
 		check.ConfirmedEpoch = 10 // The other voters have certified the later roots.

@@ -2,16 +2,16 @@ package executor
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/fleet"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/rollup/rolluptest"
 )
 
 func TestBusyPlannerReadsOnlyTheLatestReportButEveryResult(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		q := newQueue(simulatedLayout, simulatedModel, new(simulatedNodes), rolluptest.NewRuntime())
 		l, err := q.addKeylessWorker(t.Context(), "a", "address")
 		require.NoError(t, err)

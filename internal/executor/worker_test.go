@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"arbiter/internal/executor/workerpb"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/tasklog"
@@ -86,7 +86,7 @@ func TestRecordsThatAFrozenExecutorGotReachTheNext(t *testing.T) {
 
 // Each worker has a full page, as after an outage of the executor, and repeats it like a recordUploader.
 func TestUploadsThatTimeOutLeaveTheRateToTheOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		const workerCount = 1000
 		records, page := newRecordsService(nil), []byte(`{"worker": "a"}`+strings.Repeat(" ", maxSnapshotSize/2))
 		allUploads, cancel := context.WithTimeout(t.Context(), time.Minute)

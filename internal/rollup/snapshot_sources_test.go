@@ -3,11 +3,11 @@ package rollup
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/rollup/group"
 )
 
@@ -17,7 +17,7 @@ func readWithoutAnswer(ctx context.Context, _ [][]byte) ([][]byte, error) {
 }
 
 func TestReadFromASilentSnapshotSourceTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		_, err := listSnapshotSources(map[string]group.ValueReader{"a": readWithoutAnswer})[0].readValues(ctx, nil)
@@ -27,7 +27,7 @@ func TestReadFromASilentSnapshotSourceTimesOut(t *testing.T) {
 }
 
 func TestNoSnapshotIsAttemptedWithoutAMajorityOfTheOtherMembers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		readValues := func(_ context.Context, keys [][]byte) ([][]byte, error) { return keys, nil }
 		getOutput := func(context.Context) (resolvedOutput, error) { return resolvedOutput{}, nil }
 		loader := snapshotLoader{getCertifiedOutput: getOutput}

@@ -3,7 +3,6 @@ package monitor
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,6 +10,7 @@ import (
 
 	"arbiter/internal/agent"
 	"arbiter/internal/audit"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/config"
 )
 
@@ -38,7 +38,7 @@ func TestWrongRootIsVisibleWhileItsSaveStalls(t *testing.T) {
 }
 
 func TestStaleAlertCausesOnlyOnePause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		bridgePaused := newIdleMonitor(t).newAlert(AlertBridgePaused)
 		bridgePaused.setProblem("paused")
 		time.Sleep(time.Minute)

@@ -3,11 +3,11 @@ package withdrawal
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -61,7 +61,7 @@ func (r fixedL1Status) Connect(ctx context.Context) error {
 func (r fixedL1Status) GetL1Status(context.Context) (*protocol.L1Status, error) { return r.status, nil }
 
 func TestL1StatusComesFromAReplicaWhoseL1NodeWorks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		failing := fixedL1Status{&protocol.L1Status{Problems: []protocol.L1Problem{{Kind: protocol.L1Unavailable}}}}
 		for _, last := range []fixedL1Status{{&protocol.L1Status{RelayedEpoch: 1}}, failing} {
 			status, err := fetchL1Status(t.Context(), failing, []fixedL1Status{failing, {}, last})

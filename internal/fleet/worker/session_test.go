@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/fleet"
 	"arbiter/internal/harness/knownissue"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -55,7 +56,7 @@ func (l *countingLink) Receive() (fleet.Order, error) {
 // Known issue result-replay. An executor reads about 200,000 results a second from all workers together.
 func TestNewPlannerGetsFewResultsThatItHasNotRequested(t *testing.T) {
 	var resultCount int
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		w, link := New(Options{SlotCount: 1}), &countingLink{closed: t.Context().Done()}
 		w.retained = make([]fleet.Result, retainedResultCount)
 		go func() { _ = w.Serve(t.Context(), link, false) }()

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/harness/adversary/adversarytest"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -49,7 +49,7 @@ func newSerialAttack(t *testing.T, arbiter *adversarytest.Arbiter) adversary.Ser
 }
 
 func TestSelfEliminationKeepsTheTournamentOpenPastItsDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := adversarytest.NewArbiter(t, 1)
 		attack := newSerialAttack(t, arbiter)
 		attack.SelfElimination = arbiter.NewReceiptSigner()
@@ -63,7 +63,7 @@ func TestSelfEliminationKeepsTheTournamentOpenPastItsDeadline(t *testing.T) {
 }
 
 func TestSerialAttackStopsOnceTheEpochHasResolved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := adversarytest.NewArbiter(t, 1)
 		attack := newSerialAttack(t, arbiter)
 		time.Sleep(arbiter.Domain.Window())
@@ -75,7 +75,7 @@ func TestSerialAttackStopsOnceTheEpochHasResolved(t *testing.T) {
 }
 
 func TestSybilAttackRetriesAndRepeatsNoEffectAfterRestart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter, callCount := adversarytest.NewArbiter(t, 3), 0
 		options := adversary.SybilOptions{
 			Arbiter:            arbiter,

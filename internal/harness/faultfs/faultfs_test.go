@@ -8,12 +8,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 // testDisk is a file system whose root is the working directory.
@@ -193,7 +194,7 @@ func TestFullDiskRefusesWrites(t *testing.T) {
 }
 
 func TestStalledDiskBlocksSync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		disk := newTestDisk(t)
 		disk.SetConditions(Conditions{Stalled: true})
 		time.AfterFunc(time.Minute, func() { disk.SetConditions(Conditions{SyncLatency: time.Second}) })

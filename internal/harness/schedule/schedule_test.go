@@ -9,11 +9,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 // simulateJobs runs jobs whose command is their duration, and returns each one's start time and CPU count.
@@ -21,7 +22,7 @@ func simulateJobs(t *testing.T, input string, cpus ...int) map[string]string {
 	jobs, err := parseJobs(strings.NewReader(input))
 	require.NoError(t, err)
 	starts := map[string]string{}
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		var owners sync.Map
 		start := time.Now()

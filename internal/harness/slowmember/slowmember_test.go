@@ -4,10 +4,11 @@ import (
 	"context"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 func injectFor(t *testing.T, duration time.Duration, fault Fault, profile Profile) {
@@ -17,7 +18,7 @@ func injectFor(t *testing.T, duration time.Duration, fault Fault, profile Profil
 }
 
 func TestFaultFollowsItsProfileAndIsRemoved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		var severities []float64
 		record := func(severity float64) { severities = append(severities, severity) }
 		injectFor(t, pulsePeriod+stepInterval/2, record, Intermittent)
@@ -26,7 +27,7 @@ func TestFaultFollowsItsProfileAndIsRemoved(t *testing.T) {
 }
 
 func TestStarvedProcessRunsForFivePercentOfTheTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		var stoppedAt time.Time
 		var stoppedTime time.Duration
 		injectFor(t, time.Second-time.Millisecond, NewCPUStarvation(func(signal syscall.Signal) {

@@ -5,11 +5,12 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 func serveEcho(t *testing.T, listener net.Listener) {
@@ -45,7 +46,7 @@ func measureRoundTrip(t *testing.T, connection net.Conn, size int) time.Duration
 }
 
 func TestDelayAppliesOncePerDirectionAtAnySize(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		proxy, connection := dialInMemory(t)
 		require.Zero(t, measureRoundTrip(t, connection, 10))
 		proxy.SetDelay(40 * time.Millisecond)
@@ -54,7 +55,7 @@ func TestDelayAppliesOncePerDirectionAtAnySize(t *testing.T) {
 }
 
 func TestBandwidthCoversBothDirections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		proxy, connection := dialInMemory(t)
 		proxy.SetBandwidth(10 * chunkSize)
 		require.InDelta(t, 4, measureRoundTrip(t, connection, 20*chunkSize).Seconds(), 0.02)
@@ -64,7 +65,7 @@ func TestBandwidthCoversBothDirections(t *testing.T) {
 }
 
 func TestLostDataArrivesAfterARetransmissionTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		const exchangeCount = 1000
 		proxy, connection := dialInMemory(t)
 		proxy.SetLoss(30)
@@ -81,7 +82,7 @@ func TestLostDataArrivesAfterARetransmissionTimeout(t *testing.T) {
 }
 
 func TestBlockedLinkHoldsData(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		proxy, connection := dialInMemory(t)
 		proxy.SetBlocked(true)
 		time.AfterFunc(time.Minute, func() { proxy.SetBlocked(false) })

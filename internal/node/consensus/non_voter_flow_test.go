@@ -6,10 +6,12 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 func TestNonVoterEntriesWaitForTheApplier(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		flow, states := newNonVoterFlow(), newPublisher()
 		var lastIndex atomic.Uint64
 		go func() {

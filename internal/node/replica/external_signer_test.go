@@ -168,7 +168,7 @@ func TestRequestsForOldRootsLeaveSignerCapacityForNewOnes(t *testing.T) {
 }
 
 func TestVoterProofNeverWaitsForAnExternalSigner(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		key := protocol.GenerateSigner()
 		signer := protocoltest.NewFaultySigner(key)
 		signer.SetHook(func(ctx context.Context) error {

@@ -3,12 +3,12 @@ package reconcile
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
@@ -109,7 +109,7 @@ func (distantVoter) GetClaim(ctx context.Context, id protocol.Hash) (*protocol.C
 }
 
 func TestUncertifiedHistoryOfAYearIsReadFromADistantVoter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		var history config.TrustedHistory
 		require.NoError(t, ExtendUncertifiedHistory(
 			t.Context(), &history, &protocol.Domain{}, []HistorySource{distantVoter{}}, []RootSource{pruningNode{}}))

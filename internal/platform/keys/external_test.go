@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -87,7 +88,7 @@ func TestOutOfRangeScalarsHaveNoCandidates(t *testing.T) {
 }
 
 func TestExternalKeySignsOneDigestOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		backend, key := openFakeKey(t)
 		backend.setHook(func() error {
 			time.Sleep(50 * time.Millisecond)
@@ -101,7 +102,7 @@ func TestExternalKeySignsOneDigestOnce(t *testing.T) {
 }
 
 func TestHungSignerTimesOutAndOccupiesBoundedSlots(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		backend, key := openFakeKey(t)
 		release := make(chan struct{})
 		backend.setHook(func() error {
@@ -137,7 +138,7 @@ func TestReadinessFollowsAnIdleSigner(t *testing.T) {
 			return nil
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			backend, key := openFakeKey(t)
 			runtime := service.NewRuntime(slog.New(slog.DiscardHandler))
 			runtime.SetReadiness(func() error { return nil })

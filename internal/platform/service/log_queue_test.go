@@ -8,14 +8,15 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 func TestLogQueueKeepsTheOrderAndCountsDroppedRecords(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
 		queue := &LogQueue{output: writer}
 		var written []byte

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 func startPoller(t *testing.T, options PollerOptions, runRound func(context.Context) error) *Poller {
@@ -23,7 +25,7 @@ func startPoller(t *testing.T, options PollerOptions, runRound func(context.Cont
 }
 
 func TestPollerTimeoutGrowsUntilASlowRoundSucceeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		options := PollerOptions{Interval: time.Hour, Timeout: time.Second}
 		poller := startPoller(t, options, func(ctx context.Context) error {
 			Sleep(ctx, 3*time.Second)
@@ -44,7 +46,7 @@ func TestPollerTimeoutGrowsUntilASlowRoundSucceeds(t *testing.T) {
 }
 
 func TestConcurrentRequestsShareOneRound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		poller := startPoller(t, PollerOptions{Interval: time.Hour}, func(ctx context.Context) error {
 			Sleep(ctx, time.Second)
 			return nil

@@ -8,15 +8,16 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 func TestLoggerLimitsEachStatementSeparately(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		var output strings.Builder
 		logger := NewLogger(&output, Settings{})
 		for index := range logBurst + 901 {

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/pki"
 )
 
@@ -243,7 +244,7 @@ func TestScannerDoesNotDependOnTheSizesOfReads(t *testing.T) {
 }
 
 func TestWaitingConnectionsLeaveNoDebtAfterTheirRevocation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		const frameRate = 1000
 		var isRevoked atomic.Bool
 		server := NewServer()

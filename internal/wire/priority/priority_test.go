@@ -9,12 +9,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/wire/httpconn"
 	"arbiter/internal/wire/priority"
 )
@@ -78,7 +78,7 @@ func TestTicketHasTheTimeOfTheServer(t *testing.T) {
 	server := startServer(t, func(writer http.ResponseWriter, _ string) { setTimeHeader(writer, serverTime) })
 	server.sendRequest(t)
 	_, ticket := server.sendRequest(t)
-	synctest.Test(t, func(t *testing.T) { require.True(t, priority.NewVerifier("secret").AcceptCredential(ticket)) })
+	clocktest.RunTest(t, func(t *testing.T) { require.True(t, priority.NewVerifier("secret").AcceptCredential(ticket)) })
 }
 
 func TestRedirectDoesNotRevealTheToken(t *testing.T) {
@@ -103,7 +103,7 @@ func TestErrorOfAProxyDoesNotRevealTheToken(t *testing.T) {
 }
 
 func TestVerifierRefusesExpiredAndForeignTickets(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		verifier := priority.NewVerifier("secret")
 		expired := priority.NewTicket("secret", time.Now())
 		time.Sleep(3 * time.Minute)
@@ -117,7 +117,7 @@ func TestVerifierRefusesExpiredAndForeignTickets(t *testing.T) {
 }
 
 func TestRestartDoesNotRenewAUsedTicket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		captured := priority.NewTicket("secret", time.Now())
 		require.True(t, priority.NewVerifier("secret").AcceptCredential(captured))
 		time.Sleep(1500 * time.Millisecond)

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/wire/retry"
 )
 
@@ -49,7 +49,7 @@ func newScriptedReader(scripts ...string) Reader[*[]string, string] {
 func readMajority(
 	t *testing.T, reader Reader[*[]string, string], policy Policy,
 ) (outcome string, elapsed time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		startTime := time.Now()
 		var err error
 		outcome, _, err = reader.ReadMajority(t.Context(), IsEqual, policy)
@@ -107,7 +107,7 @@ func TestRepeatedQueriesCompleteAMajority(t *testing.T) {
 }
 
 func TestLatestOfEqualAnswersRepresentsTheMajority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		answer, _, err := newScriptedReader("a", "slow-A", "x").ReadMajority(t.Context(), strings.EqualFold, FailEarly)
 		require.NoError(t, err)
 		require.Equal(t, "A", answer)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/wire/retry"
 )
 
@@ -56,7 +57,7 @@ func TestHedge(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				var discarded []string
 				hedge := retry.Hedge[string]{
 					TargetCount: 2, Delay: time.Second, DelayFactor: 4,
@@ -83,7 +84,7 @@ func TestHedge(t *testing.T) {
 }
 
 func TestBackoffDoublesUntilReset(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		backoff := retry.Backoff{Min: time.Second, Max: 3 * time.Second}
 		for range 2 {
 			require.False(t, backoff.HasWaited())

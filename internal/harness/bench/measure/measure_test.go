@@ -5,14 +5,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 func TestQuantilesUseTheNearestRank(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		var latencies Latencies
 		require.Zero(t, latencies.GetMaxMs())
 		for milliseconds := 200; milliseconds > 0; milliseconds-- {

@@ -6,12 +6,12 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -24,7 +24,7 @@ func (wipedState) Domain() *protocol.Domain { return &protocol.Domain{} }
 func (wipedState) ReadArchive(func(tournament.Archive)) error { return errors.New("no state yet") }
 
 func TestWipedVoterLogsNothingAboutItsConfirmedRoot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		var output strings.Builder
 		roots := NewRoots(Options{State: wipedState{}, Signer: protocol.GenerateSigner()}, CheckOptions{
 			FS: vfs.NewMem(), Path: ConfirmedRootName, Logger: slog.New(slog.NewTextHandler(&output, nil)),
