@@ -33,7 +33,7 @@ func (s *simulation) claimWholeLeaf(e *simulatedExecutor) {
 // Workers select the planner with the slots that they offer to each executor.
 func TestWorkersThatChangeThePlannerDoNotDelayAJobBeyondItsBound(t *testing.T) {
 	for _, claimCount := range []int{1, 2} {
-		for moveTime := 15 * time.Second; moveTime < 19*time.Second; moveTime += 900 * time.Millisecond {
+		for moveTime := 200 * time.Millisecond; moveTime < 3*time.Second; moveTime += 600 * time.Millisecond {
 			simulateExecutors(t, threeHosts, func(s *simulation) {
 				for _, e := range s.executors[:claimCount] {
 					s.claimWholeLeaf(e)
@@ -47,7 +47,7 @@ func TestWorkersThatChangeThePlannerDoNotDelayAJobBeyondItsBound(t *testing.T) {
 					first.entry.isHandedOver = true
 					s.removeCall(first)
 				})
-				require.LessOrEqual(t, s.waitForProof(s.executors[1].queue, next), proofTime, moveTime)
+				require.LessOrEqual(t, s.waitForProof(s.executors[1].queue, next), proofTime/5, moveTime)
 			})
 		}
 	}
@@ -56,7 +56,7 @@ func TestWorkersThatChangeThePlannerDoNotDelayAJobBeyondItsBound(t *testing.T) {
 // The prover needs 2 s to leave a planner that has frozen, and the executor's running tasks are lost.
 func TestLostPlannerAndAWorkerThatHoldsTheJobDoNotDelayItBeyondItsBound(t *testing.T) {
 	const failoverTime = 2 * time.Second
-	for lossTime := 8 * time.Second; lossTime < proofTime; lossTime += 400 * time.Millisecond {
+	for lossTime := 100 * time.Millisecond; lossTime < 3*time.Second; lossTime += 400 * time.Millisecond {
 		simulateExecutors(t, threeHosts, func(s *simulation) {
 			for _, e := range s.executors {
 				s.claimWholeLeaf(e)
@@ -72,7 +72,7 @@ func TestLostPlannerAndAWorkerThatHoldsTheJobDoNotDelayItBeyondItsBound(t *testi
 			time.Sleep(failoverTime)
 			next := &call{leadTime: time.Since(s.start)}
 			require.NoError(t, s.executors[1].joinJob(newSimulatedJob(0), next))
-			require.LessOrEqual(t, s.waitForProof(s.executors[1].queue, next), proofTime, lossTime)
+			require.LessOrEqual(t, s.waitForProof(s.executors[1].queue, next), proofTime/2, lossTime)
 		})
 	}
 }

@@ -16,25 +16,28 @@ const maxOrderCount = 512
 func (p *Planner) assignSlots() *round {
 	r := p.newRound()
 	if j := p.fallback.job; j != nil {
-		r.serveGroup([]*Job{j}, func() time.Duration { return r.getHorizon(j, p.getUnassignedWork(j), false) })
-		r.reservedCount, r.areExecutorsReserved = 0, p.findActiveRun(j, fleet.KindExecute) != nil
+		for _, other := range getFirstGroup(p.jobs) { // Only local slots can run these, and no receipt comes without.
+			r.startConfirmation(other)
+		}
+		r.serveGroup([]*Job{j}, func() time.Duration { return r.getHorizon(j, p.getUnassignedWork(j), scopeFallback) })
+		r.servedJob, r.reservedCount, r.areExecutorsReserved = j, 0, p.findActiveRun(j, fleet.KindExecute) != nil
 	}
 	hasSpareSlots := false
 	for rest := p.jobs; len(rest) > 0; {
 		// The first group has a horizon of its own, and the later groups of a class share one.
-		jobs, isFirst := getFirstClass(rest), len(rest) == len(p.jobs)
-		if isFirst {
-			jobs = getFirstGroup(rest)
+		jobs, slots := getFirstClass(rest), scopeClass
+		if len(rest) == len(p.jobs) {
+			jobs, slots = getFirstGroup(rest), scopeGroup
 		}
 		rest = rest[len(jobs):]
 		if jobs[0].Rank.Class != fleet.ClassRequired && !hasSpareSlots {
 			r.reserveSpareSlots()
 			hasSpareSlots = true
 		}
-		if !r.serveGroups(jobs, !isFirst) {
+		if !r.serveGroups(jobs, slots) {
 			break
 		}
-		if isFirst {
+		if slots == scopeGroup {
 			r.firstReservedCount = r.reservedCount
 		}
 	}
@@ -43,7 +46,7 @@ func (p *Planner) assignSlots() *round {
 }
 
 // serveGroups returns false once no later job can get a slot in this plan.
-func (r *round) serveGroups(jobs []*Job, isClassWide bool) bool {
+func (r *round) serveGroups(jobs []*Job, slots scope) bool {
 	var horizon time.Duration
 	getHorizon := func() time.Duration {
 		if horizon == 0 {
@@ -51,7 +54,7 @@ func (r *round) serveGroups(jobs []*Job, isClassWide bool) bool {
 			for _, j := range jobs {
 				work += r.getUnassignedWork(j)
 			}
-			horizon = max(1, min(r.getHorizon(jobs[0], work, isClassWide), r.getMaxLeafTime()))
+			horizon = max(1, min(r.getHorizon(jobs[0], work, slots), r.getMaxLeafTime()))
 		}
 		return horizon
 	}
@@ -89,6 +92,9 @@ func getPrefix[T any](items []T, isIncluded func(T) bool) []T {
 func (r *round) serveGroup(group []*Job, getHorizon func() time.Duration) {
 	var unassigned []*Job
 	for _, j := range group {
+		if j == r.servedJob {
+			continue
+		}
 		r.startConfirmation(j)
 		r.startJoins(j)
 		if r.getUnassignedSteps(j) != 0 {

@@ -26,9 +26,10 @@
 //
 // Each cut between two leaves costs a join, and a cancelled task loses its CPU time. A proof may spend
 // overheadPercent of its cost on both together. Within that budget a more urgent group takes a running task's slot, and
-// a long leaf is cancelled and split when slots have become idle. Three cases are outside the budget: a fault, the
-// loss of a guest's task, and the one slot that a job without any takes from a less urgent class or, if it is required,
-// from another planner. No finished task is discarded.
+// a long leaf is cancelled and split when slots have become idle. Four cases are outside the budget: a fault, the loss
+// of a guest's task, the one slot that a job without any takes from a less urgent class or, if it is required, from
+// another planner, and the slots that the executors take for a proof without the keyless workers. No finished task is
+// discarded.
 //
 // # Faults
 //
@@ -38,10 +39,10 @@
 // executor computes it itself, and the workers get one more attempt.
 //
 // Keyless workers can return under new IDs, so a job counts their failed attempts instead. It then uses only those that
-// have delivered a correct leaf, and then none. If they still hold up the oldest epoch, the executors prove its jobs a
-// second time, early enough for the bound of one proof's time for each bond. That time continues across planners,
-// because the workers can make the provers change theirs. No part of theirs discards an executor's running task that it
-// does not contain.
+// have delivered a correct leaf, and then none. The bound of one proof's time for each bond depends on neither: the
+// executors prove the oldest epoch's first job without the workers, and a further one whenever the finished jobs have
+// saved no time. That account continues across planners, because the workers can make the provers change theirs.
+// No part of a worker discards an executor's running task that it does not contain.
 //
 // Whatever an executor or another planner does, a job relies on it only for the time after which an unsplit proof would
 // be overdue. So a stolen executor delays a job by at most twice that time. Once other planners have kept the local

@@ -1,8 +1,7 @@
 package plan
 
 import (
-	"maps"
-	"math/bits"
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,75 +9,72 @@ import (
 	"arbiter/protocol"
 )
 
-// fallback keeps the promise of one proof's time for each bond, whatever the keyless workers do. When the oldest epoch
-// has used up the time that the executors alone would not need, they prove its jobs a second time, one by one. That
-// proof shares no task with the first, so a worker can neither delay it nor make a part of it useless.
+// fallback keeps the promise of one proof's time P for each bond, whatever the keyless workers do. The executors prove
+// the oldest epoch's jobs one by one, and take no task or result of a worker for that. They serve other tasks first
+// only with the time that finished jobs have saved. So N jobs take at most N x P whenever the executors alone can prove
+// one in P, and no estimate of their speed is needed.
 type fallback struct {
-	// job is the second proof of original. Both are nil while there is none.
+	// job is what the executors prove for original: that job itself, or a second proof that shares no task with the
+	// workers' one. Both are nil while there is none.
 	job, original *Job
-	clocks        map[protocol.Uint64]*epochClock
+	// dueTime is when the saved time ends. It is zero while there is no required job.
+	dueTime time.Time
+	// epoch is the oldest with a required job.
+	epoch protocol.Uint64
+	// hasCreditedJob is set once a job has advanced dueTime, from when on Job.LeadTime no longer counts.
+	hasCreditedJob bool
 }
 
-// epochClock exists from when an epoch's required jobs first lead the queue until they have all ended.
-type epochClock struct {
-	// leadTime is for how long they have led it.
-	leadTime      time.Duration
-	finishedCount int
+// creditFinishedJob gives the oldest epoch P more. At most P is saved, because the bound of an epoch that is proposed
+// later does not count this job's bond. A retained proof counts for nothing, because its bond may have counted before.
+func (p *Planner) creditFinishedJob(j *Job) {
+	f := &p.fallback
+	if f.dueTime.IsZero() || j.Rank.Class != fleet.ClassRequired || j.Rank.Epoch != f.epoch || !j.HasOwnWrap {
+		return
+	}
+	f.dueTime, f.hasCreditedJob = p.now.Add(min(f.dueTime.Sub(p.now), 0)+p.model.Total), true
 }
 
-// getAllowance returns the time that one job may leave to the keyless workers. It leaves the executors three times
-// the time of their proof, for the CPU time that the workers' messages take, and for the loss of an executor. With few
-// slots that margin falls to a quarter, so that an honest fleet still finishes before the second proof would begin.
-func (p *Planner) getAllowance(j *Job) time.Duration {
-	slotCount := 0
-	for _, w := range p.executors {
-		if p.isHealthy(w) && w.holdings.Contains(j.Job) {
-			slotCount += w.slotCount
+// updateDueTime follows the group that leads the queue. An older epoch inherits no saved time from a later one.
+func (p *Planner) updateDueTime(group []*Job) {
+	f, epoch := &p.fallback, group[0].Rank.Epoch
+	if f.dueTime.IsZero() || epoch < f.epoch {
+		f.dueTime, f.hasCreditedJob = p.now, false
+	}
+	f.epoch = epoch
+	for _, j := range group {
+		if startTime := p.now.Add(-j.LeadTime); !f.hasCreditedJob && startTime.Before(f.dueTime) {
+			f.dueTime = startTime
 		}
 	}
-	leafCount := max(1, min(slotCount, p.layout.CountSteps(), 1+p.countCuts(p.model.Total*overheadPercent/100)))
-	proofTime := p.model.Execute() + p.getLeafCost((p.layout.CountSteps()+leafCount-1)/leafCount) +
-		time.Duration(bits.Len(uint(leafCount-1)))*p.model.Join() + p.model.Wrap()
-	return max(0, p.model.Total-3*proofTime, min(proofTime*9/8, p.model.Total-proofTime*5/4))
 }
 
-func (f *fallback) countFinishedJob(j *Job) {
-	if clock := f.clocks[j.Rank.Epoch]; clock != nil && j.Rank.Class == fleet.ClassRequired {
-		clock.finishedCount++
-	}
-}
-
-// reviewFallback starts or ends the second proof. It requires that the jobs are sorted.
+// reviewFallback starts or ends the fallback's job. It requires that the jobs are sorted.
 func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 	f := &p.fallback
 	if len(p.jobs) == 0 || p.jobs[0].Rank.Class != fleet.ClassRequired {
-		clear(f.clocks)
+		f.dueTime = time.Time{}
 		p.endFallback()
 		return
 	}
-	group, epoch := getFirstGroup(p.jobs), p.jobs[0].Rank.Epoch
-	maps.DeleteFunc(f.clocks, func(other protocol.Uint64, _ *epochClock) bool { return other < epoch })
-	clock := f.clocks[epoch]
-	if clock == nil {
-		clock = &epochClock{}
-		f.clocks[epoch] = clock
-	} else {
-		clock.leadTime += elapsedTime
-	}
-	for _, j := range group {
-		clock.leadTime = max(clock.leadTime, j.LeadTime)
-	}
+	group := getFirstGroup(p.jobs)
+	p.updateDueTime(group)
 	if !slices.Contains(group, f.original) {
 		p.endFallback()
-		if clock.leadTime < p.getAllowance(group[0])*time.Duration(len(group)+clock.finishedCount) {
+		if p.now.Before(f.dueTime) {
 			return
 		}
 		p.excludeKeylessWorkers(group)
-		index := slices.IndexFunc(group, p.needsFallback)
-		if index < 0 {
+		if f.original = p.selectOriginal(group); f.original == nil {
 			return
 		}
-		f.original, f.job = group[index], p.newJob(group[index].Job, group[index].Rank, true)
+		if f.job = f.original; p.needsSecondProof(f.original) {
+			f.job = p.newJob(f.original.Job, f.original.Rank, true)
+		}
+		f.job.proof.excludesKeyless = true
+	}
+	if f.job == f.original {
+		return
 	}
 	if !slices.Equal(f.job.trace, f.original.trace) {
 		clear(f.job.waitTimes)
@@ -87,33 +83,70 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 	p.chargeWaitTime(f.job, elapsedTime)
 }
 
-// excludeKeylessWorkers leaves to the executors each overdue proof of which they alone have all leaves. A worker could
-// otherwise join it just before its end, when a second proof would be too late.
+// excludeKeylessWorkers leaves to the executors each proof of which they alone have all leaves, or that they have begun
+// in a fleet without keyless workers. A worker could otherwise join it, and a second proof would repeat their work.
 func (p *Planner) excludeKeylessWorkers(group []*Job) {
 	for _, j := range group {
 		f := j.proof
-		f.excludesKeyless = f.excludesKeyless || (!f.involvesKeyless && p.getUnassignedSteps(j) == 0)
+		hasBegunAlone := p.keylessSlotCount == 0 && len(f.runs) > 0 && !p.hasSecondProof(j)
+		f.excludesKeyless = f.excludesKeyless || (!f.involvesKeyless && (hasBegunAlone || p.getUnassignedSteps(j) == 0))
 	}
 }
 
-// needsFallback reports whether keyless workers can delay an overdue job, or another planner has begun its second
-// proof. Even a worker that takes no task has that effect, because its free slots make the leaves shorter.
-func (p *Planner) needsFallback(j *Job) bool {
+// hasSecondProof reports whether any planner has begun the second proof of a job.
+func (p *Planner) hasSecondProof(j *Job) bool {
 	key := proofKey{j.RemoveSeal(), true}
-	return !j.proof.excludesKeyless &&
-		(j.proof.involvesKeyless || p.keylessSlotCount > 0 || p.proofs[key] != nil || p.idleProofs.Contains(key))
+	return p.proofs[key] != nil || p.idleProofs.Contains(key)
 }
 
-// yieldsToFallback reports whether the second proof takes the slot of a task of its own group. getAllowance leaves no
-// time to wait for a leaf.
+// selectOriginal returns a job that keyless workers can delay, or nil. Even a worker that takes no task has that
+// effect, because its free slots make the leaves shorter. It prefers a job whose second proof has begun, and then the
+// one whose first proof repeats the least work.
+func (p *Planner) selectOriginal(group []*Job) *Job {
+	var candidates []*Job
+	for _, j := range group {
+		switch {
+		case j.proof.excludesKeyless:
+		case p.hasSecondProof(j):
+			return j
+		case j.proof.involvesKeyless || p.keylessSlotCount > 0:
+			candidates = append(candidates, j)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(candidates, func(a, b *Job) int {
+		return cmp.Compare(p.getUnassignedSteps(a).count(), p.getUnassignedSteps(b).count())
+	})
+}
+
+// needsSecondProof reports whether the keyless workers continue a job beside the executors. They don't begin one for
+// which the executors have half of the slots that a proof can use, because that would double its cost for little gain.
+func (p *Planner) needsSecondProof(j *Job) bool {
+	var totalSpeed float64
+	for _, w := range p.executors {
+		if p.isHealthy(w) && w.holdings.Contains(j.Job) {
+			totalSpeed += roundSpeed(w.speed) * float64(w.slotCount)
+		}
+	}
+	maxLeafCount := min(p.layout.CountSteps(), 1+p.countCuts(p.model.Total*overheadPercent/100))
+	return j.proof.involvesKeyless || p.hasSecondProof(j) || 2*totalSpeed < float64(maxLeafCount)
+}
+
+// yieldsToFallback reports whether the fallback takes the slot of a task of its own group. A wrap or a confirmation
+// ends a job whatever the workers do.
 func yieldsToFallback(r *run) bool {
-	return r.Kind == fleet.KindLeaf && !r.IsFallback && !r.proof.excludesKeyless
+	return r.Kind != fleet.KindWrap && r.Kind != fleet.KindConfirm && !r.IsFallback && !r.proof.excludesKeyless
 }
 
 func (p *Planner) endFallback() {
-	if f := &p.fallback; f.job != nil {
+	f := &p.fallback
+	if f.job != f.original {
 		p.detachJob(f.job)
 		f.original.work += f.job.work
-		f.job, f.original = nil, nil
+	} else if f.job != nil {
+		f.job.proof.excludesKeyless = false
 	}
+	f.job, f.original = nil, nil
 }

@@ -13,7 +13,6 @@ import (
 	"arbiter/internal/fleet/cost"
 	"arbiter/internal/fleet/plan"
 	"arbiter/internal/fleet/plan/plantest"
-	"arbiter/internal/harness/knownissue"
 	"arbiter/protocol"
 )
 
@@ -77,33 +76,33 @@ func TestInventedTasksDelayNoEpochBeyondItsBound(t *testing.T) {
 	for _, jobCount := range []int{1, 3} {
 		s := newSimulation(t, cost.Default, 7, 7, 7)
 		w, jobs := s.AddKeylessWorker("a", "address"), s.submitEpoch(1, jobCount, fleet.ClassRequired)
-		for s.Now < time.Duration(jobCount)*proofCost {
-			report := fleet.Report{SlotCount: jobCount}
-			for _, j := range jobs {
-				report.Tasks = append(report.Tasks, fleet.Status{
-					TaskID:   newLeafResult(j.Job, 0, stepCount).TaskID,
-					Progress: fleet.Progress{Work: uint64(s.Now), CPUTime: 1},
-				})
-			}
-			s.sendReport(w, report)
-			s.AdvanceTo(s.Now + 100*ms)
-		}
+		s.holdJobs(w, time.Duration(jobCount)*proofCost, jobs...)
 		require.Len(t, s.finishTimes, jobCount)
 	}
 }
 
-// measureHeldJob returns the time of a job whose leaf a worker claims to run for another planner. It calls
-// injectFault at faultTime.
-func (s *simulation) measureHeldJob(faultTime time.Duration, injectFault func()) time.Duration {
-	w, leaf := s.AddKeylessWorker("a", "address"), newLeafResult(newJob(1, 0), 0, stepCount).TaskID
-	j := s.submitEpoch(1, 1, fleet.ClassRequired)[0]
-	for ; s.finishTimes[j] == 0; s.AdvanceTo(s.Now + 100*ms) {
-		require.Less(s.t, s.Now, time.Hour)
-		if s.Now == faultTime {
-			injectFault()
+// holdJobs advances to endTime, while a worker claims to run the whole leaf of each job for another planner.
+func (s *simulation) holdJobs(w *plan.Worker, endTime time.Duration, jobs ...*plan.Job) {
+	for ; s.Now < endTime; s.AdvanceTo(min(endTime, s.Now+100*ms)) {
+		report := fleet.Report{SlotCount: len(jobs)}
+		for _, j := range jobs {
+			report.Tasks = append(report.Tasks, fleet.Status{
+				TaskID:   newLeafResult(j.Job, 0, stepCount).TaskID,
+				Progress: fleet.Progress{Work: uint64(s.Now), CPUTime: 1},
+			})
 		}
-		claimed := fleet.Status{TaskID: leaf, Progress: fleet.Progress{Work: uint64(s.Now), CPUTime: 1}}
-		s.sendReport(w, fleet.Report{SlotCount: 1, Tasks: []fleet.Status{claimed}})
+		s.sendReport(w, report)
+	}
+}
+
+// measureHeldJob returns the time of a job that a worker holds. It calls injectFault at faultTime.
+func (s *simulation) measureHeldJob(faultTime time.Duration, injectFault func()) time.Duration {
+	w, j := s.AddKeylessWorker("a", "address"), s.submitEpoch(1, 1, fleet.ClassRequired)[0]
+	s.holdJobs(w, faultTime, j)
+	injectFault()
+	for s.finishTimes[j] == 0 {
+		require.Less(s.t, s.Now, time.Hour)
+		s.holdJobs(w, s.Now+time.Second, j)
 	}
 	return s.finishTimes[j]
 }
@@ -114,32 +113,57 @@ func (s *simulation) setSpeeds(speed float64) {
 	}
 }
 
-func TestSecondProofHasTimeForAFaultOfTheExecutors(t *testing.T) {
+func TestHeldJobKeepsItsBoundWheneverTheExecutorsAloneDo(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(*simulation){
 		"crash":        func(s *simulation) { s.KillWorker(1) },
 		"hang":         func(s *simulation) { s.Workers[1].Fault = plantest.FaultHang },
 		"half the CPU": func(s *simulation) { s.setSpeeds(0.5) },
 	} {
-		for faultTime := time.Duration(0); faultTime < proofCost; faultTime += 300 * ms {
-			s := newSimulation(t, cost.Default, 7, 7, 7)
-			delay := s.measureHeldJob(faultTime, func() { injectFault(s) })
-			if !assert.LessOrEqual(t, delay, proofCost, "%s after %s", name, faultTime) {
-				break
+		for _, profile := range []cost.Profile{cost.Default, cost.Expensive} {
+			for _, slotCounts := range [][]int{{7, 7, 7}, {2, 2, 2}, {1, 1, 1}, {1, 20, 1}} {
+				for faultTime := time.Duration(0); faultTime < proofCost*3/5; faultTime += 300 * ms {
+					alone := newSimulation(t, profile, slotCounts...)
+					j := alone.submitEpoch(1, 1, fleet.ClassRequired)[0]
+					alone.AdvanceTo(faultTime)
+					injectFault(alone)
+					alone.waitForJobs(j)
+					s := newSimulation(t, profile, slotCounts...)
+					delay := s.measureHeldJob(faultTime, func() { injectFault(s) })
+					require.LessOrEqual(t, delay, alone.finishTimes[j]+300*ms,
+						"%s, slots %v, %s after %s", profile, slotCounts, name, faultTime)
+					if alone.finishTimes[j] <= proofCost {
+						require.LessOrEqual(t, delay, proofCost)
+					}
+				}
 			}
 		}
 	}
 }
 
-// Known issue second-proof-margin.
-func TestSecondProofOnFewSlotsHasTimeForAFaultOfTheExecutors(t *testing.T) {
+// The executors lose all slots but two, at any time in an epoch whose jobs a worker holds.
+func TestHeldJobsKeepTheirBoundAfterTheLossOfMostSlots(t *testing.T) {
 	t.Parallel()
-	alone := newSimulation(t, cost.Default, 1, 1, 1)
-	alone.setSpeeds(0.5)
-	alone.requireDelay(proofCost, alone.submitEpoch(1, 1, fleet.ClassRequired)...)
-	s := newSimulation(t, cost.Default, 1, 1, 1)
-	knownissue.ExpectFailure(t, s.measureHeldJob(0, func() { s.setSpeeds(0.5) }) > proofCost,
-		"a held job takes over P on three slots with half of their CPU time")
+	const jobCount = 3
+	for lossTime := time.Duration(0); lossTime < jobCount*proofCost; lossTime += 1300 * ms {
+		s := newSimulation(t, cost.Default, 1, 20, 1)
+		w, jobs := s.AddKeylessWorker("a", "address"), s.submitEpoch(1, jobCount, fleet.ClassRequired)
+		s.holdJobs(w, lossTime, jobs...)
+		s.KillWorker(1)
+		s.holdJobs(w, jobCount*proofCost, jobs...)
+		require.Len(t, s.finishTimes, jobCount, "loss after %s", lossTime)
+	}
+}
+
+// The bound of an epoch that is proposed after the other jobs have finished counts only the held job's bond.
+func TestFinishedJobsSaveAtMostTheTimeOfOneProof(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 30, 8)
+	w, jobs := s.AddKeylessWorker("a", "address"), s.submitEpoch(1, 60, fleet.ClassRequired)
+	s.holdJobs(w, 10*time.Second, jobs[59])
+	require.Len(t, s.finishTimes, 59)
+	s.holdJobs(w, s.Now+proofCost+3*time.Second, jobs[59])
+	require.Len(t, s.finishTimes, 60)
 }
 
 // A straggler of the oldest epoch takes the slots of later epochs, and the workers' speeds decide what a straggler is.

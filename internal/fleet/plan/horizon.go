@@ -12,15 +12,26 @@ import (
 // lossWindow is the time over which the rate of lost tasks is averaged.
 const lossWindow = time.Minute
 
-// getHorizon returns the time in which the slots that a job's group can get would finish work. With isClassWide, the
-// slots of later groups of its class count as busy, because the work of that whole class is to be finished.
-func (r *round) getHorizon(j *Job, work time.Duration, isClassWide bool) time.Duration {
+// scope selects the slots over which a horizon spreads its work.
+type scope int
+
+const (
+	// scopeGroup includes the slots that a group can take from later ones.
+	scopeGroup scope = iota
+	// scopeClass counts the slots of later groups of the class as busy, because their work is to be finished too.
+	scopeClass
+	// scopeFallback has only the executors' slots, whatever it costs to take them.
+	scopeFallback
+)
+
+// getHorizon returns the time in which the slots that a job's group can get would finish work.
+func (r *round) getHorizon(j *Job, work time.Duration, slots scope) time.Duration {
 	type capacity struct {
 		freeTime time.Duration
 		speed    float64
 	}
 	capacities := []capacity{{}}
-	isFallback := j.proof.key.isFallback
+	isFallback := slots == scopeFallback
 	for _, w := range r.workers {
 		if !r.isHealthy(w) || (isFallback && !w.IsExecutor()) {
 			continue
@@ -29,7 +40,7 @@ func (r *round) getHorizon(j *Job, work time.Duration, isClassWide bool) time.Du
 		capacities[0].speed += speed * float64(w.countFreeSlots())
 		for _, running := range w.runs {
 			rank := running.getRank()
-			isLater := rank.Class > j.Rank.Class || (!isClassWide && rank.CompareGroups(j.Rank) > 0) ||
+			isLater := rank.Class > j.Rank.Class || (slots != scopeClass && rank.CompareGroups(j.Rank) > 0) ||
 				(isFallback && yieldsToFallback(running))
 			switch {
 			case running.IsCancellable && isLater && (isFallback || r.canAffordLoss(running)):

@@ -215,7 +215,7 @@ func (p *Planner) GetProgress(j *Job) (stage Stage, work uint64) {
 			stage = StageProving
 		}
 	}
-	if f := p.fallback; f.original == j {
+	if f := p.fallback; f.original == j && f.job != j {
 		secondStage, secondWork := p.GetProgress(f.job)
 		return max(stage, secondStage), j.work + secondWork
 	}

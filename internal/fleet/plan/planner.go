@@ -6,7 +6,6 @@ import (
 
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/cost"
-	"arbiter/protocol"
 )
 
 const (
@@ -68,7 +67,7 @@ type Order struct {
 // New returns a planner whose only worker is GetLocalWorker. That one has no slot until its first report.
 func New(layout fleet.Layout, model cost.Model) *Planner {
 	p := &Planner{
-		layout: layout, model: model, typicalSpeed: 1, fallback: fallback{clocks: map[protocol.Uint64]*epochClock{}},
+		layout: layout, model: model, typicalSpeed: 1,
 		proofs: map[proofKey]*proof{}, idleProofs: newProofCache(), unknownProofs: newProofCache(),
 	}
 	p.local = p.AddWorker("local")
@@ -96,7 +95,7 @@ func (p *Planner) Plan(now time.Time) Actions {
 			return false
 		}
 		p.reviewPenalties(j)
-		p.fallback.countFinishedJob(j)
+		p.creditFinishedJob(j)
 		p.detachJob(j)
 		p.actions.FinishedJobs = append(p.actions.FinishedJobs, j)
 		return true

@@ -27,7 +27,7 @@ func (p *Planner) isAdmitted(j *Job, w *Worker) bool {
 	switch {
 	case w.IsExecutor():
 		return j.waitTimes[w.name] < p.getMaxWaitTime()
-	case j.proof.key.isFallback || j.proof.excludesKeyless:
+	case j.proof.excludesKeyless:
 		return false
 	case w.isProven:
 		return j.faultCount < maxKeylessFaultCount

@@ -93,12 +93,25 @@ func TestWorkersOfUnequalSpeedsFinishTogether(t *testing.T) {
 func TestFleetThatIsSlowEverywhereRepeatsNoTask(t *testing.T) {
 	t.Parallel()
 	s := newFleet(t, 8, 7)
-	for _, w := range s.Workers {
-		w.Speed = 0.4
-	}
-	jobs := s.submitBacklog(2, 60, fleet.ClassRequired)
+	s.StartKeylessWorker(1) // One slot stays free for required jobs.
+	s.setSpeeds(0.4)
+	jobs := s.submitBacklog(2, 60, fleet.ClassOptional)
 	s.requireDelay(84*time.Second, jobs...) // The work takes 77.9 s.
 	assert.LessOrEqual(t, s.getTotalCPUTime(), time.Duration(len(jobs))*proofCost*103/100)
+}
+
+// No job finishes within P, which workers that only report progress could cause too. So the executors prove some again.
+func TestRequiredJobsOfASlowFleetLoseAtMostTheExecutorsSlots(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 8, 7)
+	s.setSpeeds(0.4)
+	s.requireDelay(94*time.Second, s.submitBacklog(2, 60, fleet.ClassRequired)...) // The workers alone take 107 s.
+}
+
+func TestWorkersAddNoCostToADisputeOnThreeHosts(t *testing.T) {
+	s := newFleet(t, 16, 7)
+	s.requireDelay(3*time.Second, s.submitEpoch(1, 1, fleet.ClassRequired)...)
+	s.requireBudgets()
 }
 
 func TestChurnShortensTheLeaves(t *testing.T) {

@@ -27,7 +27,9 @@ type round struct {
 	reservedCount float64
 	// firstReservedCount is the part of it that the first group must respect.
 	firstReservedCount float64
-	// areExecutorsReserved keeps their free slots for the fallback's leaves.
+	// servedJob is the fallback's job once it has had its turn. areExecutorsReserved keeps their free slots for its
+	// leaves.
+	servedJob            *Job
 	areExecutorsReserved bool
 	// lastRank is that of the least urgent task that can be cancelled.
 	lastRank fleet.Rank
@@ -131,7 +133,8 @@ func (r *round) occupySlot(found slot, j *Job, task fleet.Task) {
 	w := found.worker
 	freeCount := w.countFreeSlots()
 	if found.victim != nil {
-		if !j.proof.key.isFallback { // That loss is a fault, so its blocks can be split again.
+		// Beyond the budget, a loss to the fallback is a fault, so that its blocks can be split again.
+		if j != r.fallback.job || r.canAffordLoss(found.victim) {
 			found.victim.proof.overhead += r.getSpentTime(found.victim)
 		}
 		r.cancelRun(found.victim)
@@ -215,7 +218,7 @@ func (r *round) listVictims(includesExpensive bool) []*run {
 
 func (r *round) findVictim(task request) *run {
 	j := task.job
-	isFallback, hasNoSlot := j.proof.key.isFallback, !r.hasActiveRun(j)
+	isFallback, hasNoSlot := j == r.fallback.job, !r.hasActiveRun(j)
 	if isFallback || r.lastRank.CompareGroups(j.Rank) > 0 {
 		for _, victim := range r.listVictims(isFallback || (hasNoSlot && r.lastRank.Class > j.Rank.Class)) {
 			rank := victim.getRank()
@@ -226,8 +229,12 @@ func (r *round) findVictim(task request) *run {
 			if order < 0 || (order == 0 && !isFallback) {
 				break
 			}
-			if (isFallback || (hasNoSlot && rank.Class > j.Rank.Class) || r.canAffordLoss(victim)) &&
-				r.canServe(victim.worker, task) && r.hasData(victim.worker, task) {
+			ignoresBudget := hasNoSlot && rank.Class > j.Rank.Class
+			if isFallback { // It waits only for a later group's task that is about to end, as any other job would.
+				ignoresBudget = hasNoSlot || order == 0 || r.getRemainingTime(victim) > r.model.Total/20
+			}
+			if (ignoresBudget || r.canAffordLoss(victim)) && r.canServe(victim.worker, task) &&
+				r.hasData(victim.worker, task) {
 				return victim
 			}
 		}

@@ -11,6 +11,9 @@ import (
 
 // shortenTail splits the long leaves of the first group, or else those of its class. It reports whether it did.
 func (r *round) shortenTail() bool {
+	if j := r.fallback.job; j != nil && r.splitLongLeaves([]*Job{j}, true) {
+		return true
+	}
 	if r.copyLastStragglers(getFirstGroup(r.jobs)) {
 		return true
 	}
@@ -44,7 +47,7 @@ func (r *round) copyLastStragglers(group []*Job) (hasCopied bool) {
 		return false
 	}
 	const joinCount = 4
-	endTime := max(longest, r.getHorizon(group[0], work, false)) + joinCount*r.model.Join() + fleet.ReportInterval
+	endTime := max(longest, r.getHorizon(group[0], work, scopeGroup)) + joinCount*r.model.Join() + fleet.ReportInterval
 	for _, leaf := range stragglers {
 		if r.getRemainingTime(leaf) > endTime {
 			r.markLate(leaf)
