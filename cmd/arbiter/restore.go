@@ -235,6 +235,9 @@ func addArchiveRows(table *cliutil.Table, report *archive.Report) {
 	for _, key := range report.DamagedObjects {
 		table.AddRow("damaged, not needed", key)
 	}
+	for _, key := range report.DivergedSegments {
+		table.AddRow("from a diverged voter", key)
+	}
 	if !report.IsEndConfirmed() {
 		table.AddRow("Without an intact head, the last segments can be missing unnoticed. Check the time above.")
 	}

@@ -44,7 +44,7 @@ func (m *testMachine) ApplyEntry(entry *raftpb.Entry) error {
 }
 
 func loadTestMachine(backup io.Reader) (Machine, error) {
-	snapshot, err := storage.ReadSnapshotHeader(backup)
+	snapshot, _, err := storage.ReadBackup(backup, func(_, _ []byte) {})
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (c *testCluster) exportBackup(_ context.Context, output io.Writer) error {
 		Version: storage.FormatVersion, Position: c.getPosition(), Cluster: c.machine.clusterID[:],
 	})
 	if err == nil {
-		_, err = output.Write(record.Append([]byte("arbiter snapshot\n"), header))
+		_, err = output.Write(record.Append(record.Append([]byte("arbiter snapshot\n"), header)))
 	}
 	return err
 }

@@ -11,5 +11,5 @@
 // covers. Nothing waits for that write, and a late one can move head back, so a writer also knows its own segments.
 //
 // A Writer reads the Raft log and keeps no queue. If the log has been compacted during an outage of the store, the
-// archive continues from a new snapshot. So it does if the store has lost a segment.
+// archive continues from a new snapshot. So it does if the store has lost or damaged an object that a restore needs.
 package archive

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,12 @@ type logReader struct {
 	// recent holds consecutive applied entries up to the last one, from which on later segments can overlap.
 	recent []appliedEntry
 	report Report
+	// confirmedIndex is the last entry after which a segment has the replay's state hash.
+	confirmedIndex uint64
+	// disputedSegments have another one after later entries, up to disputedIndex. mismatch is the error for the first.
+	disputedSegments []string
+	disputedIndex    uint64
+	mismatch         error
 }
 
 // segment is a download. The other fields are valid once done is closed.
@@ -101,11 +108,11 @@ func (r *logReader) applySegments(ctx context.Context) error {
 		} else if next.err != nil {
 			return fmt.Errorf("read %s: %w", next.key, next.err)
 		} else if err := r.applySegment(next); err != nil {
-			return err
+			return cmp.Or(r.mismatch, err)
 		}
 		memory.Release(next.getWeight())
 	}
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), r.mismatch); err != nil {
 		return err
 	}
 	if expected := min(r.endIndex, r.untilIndex); r.report.Last.Index < expected {
@@ -183,13 +190,32 @@ func (r *logReader) applySegment(s *segment) error {
 		r.report.Last, r.report.LastWrittenAt = r.machine.GetPosition(), s.header.WrittenAt
 		r.recent = append(r.recent, appliedEntry{id, r.report.Last.StateHash})
 	}
-	if hash := s.header.StateHash; hash != (protocol.Hash{}) && hash != r.findRecent(s.lastIndex).stateHash {
-		return newForkError(s.lastIndex, previous.Index)
+	// Hashes are chained, so an equal one confirms the replay up to its entry. The writer of a different one had a
+	// diverged state then, which does not affect its log.
+	switch hash := s.header.StateHash; {
+	case hash == (protocol.Hash{}):
+	case hash != r.findRecent(s.lastIndex).stateHash:
+		if s.lastIndex <= r.confirmedIndex {
+			r.report.DivergedSegments = append(r.report.DivergedSegments, s.key)
+		} else {
+			r.disputedSegments, r.disputedIndex = append(r.disputedSegments, s.key), max(r.disputedIndex, s.lastIndex)
+			r.mismatch = cmp.Or(r.mismatch, newForkError(s.lastIndex, previous.Index))
+		}
+		return nil
+	default:
+		r.confirmHash(s.lastIndex)
 	}
 	if s.header.Certificate.Epoch > r.report.Certificate.Epoch {
 		r.report.Certificate = s.header.Certificate
 	}
 	return nil
+}
+
+func (r *logReader) confirmHash(index uint64) {
+	if r.confirmedIndex = max(r.confirmedIndex, index); r.confirmedIndex >= r.disputedIndex {
+		r.report.DivergedSegments = append(r.report.DivergedSegments, r.disputedSegments...)
+		r.disputedSegments, r.mismatch = nil, nil
+	}
 }
 
 // findRecent returns nil if the entry precedes recent, or has not been applied.

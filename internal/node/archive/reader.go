@@ -37,6 +37,8 @@ type Report struct {
 	OmittedEntryCount uint64 `json:"omittedEntryCount,omitzero"`
 	// DamagedObjects were skipped, because others have their content. A missing head is among them.
 	DamagedObjects []string `json:"damagedObjects,omitempty"`
+	// DivergedSegments have a state hash that a later segment contradicts. Their entries were applied.
+	DivergedSegments []string `json:"divergedSegments,omitempty"`
 	// Certificate is the last one that a segment has, unverified, or zero.
 	Certificate protocol.Root `json:"-"`
 }

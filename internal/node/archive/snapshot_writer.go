@@ -21,8 +21,6 @@ import (
 const (
 	// snapshotCheckInterval is the time between two listings of the snapshots while the log continues the archive.
 	snapshotCheckInterval = 10 * time.Second
-	// logCheckInterval is the time between two searches for a gap on the leader. Each rank adds it once more.
-	logCheckInterval = time.Minute
 	// A snapshot is also due once the log after the newest is larger than it and than minLogSize. That bounds the
 	// replay of a restore.
 	minLogSize = 256 << 20
@@ -56,9 +54,6 @@ type snapshotWriter struct {
 	baseLogSize int64
 	// dueSince is zero while no snapshot is due. writtenAt is the time of this writer's last one.
 	dueSince, writtenAt time.Time
-	// gapAfterKey is the last snapshot after which the log had a gap. logCheckedAt is the time of the last search.
-	gapAfterKey  string
-	logCheckedAt time.Time
 }
 
 func (w *snapshotWriter) run(ctx context.Context) {
@@ -86,13 +81,12 @@ func (w *snapshotWriter) run(ctx context.Context) {
 
 func (w *snapshotWriter) updateSnapshots(ctx context.Context, view View) error {
 	cluster := w.root.selectCluster(w.options.GenesisHash, view.ClusterID)
-	archivedIndex := w.GetArchivedIndex() // The listings that follow cover it.
 	if err := w.findNewest(ctx, cluster); err != nil {
 		return err
 	}
 	if !w.isDue(view) {
 		w.dueSince = time.Time{}
-		return w.checkLog(ctx, cluster, view, archivedIndex)
+		return nil
 	}
 	if w.dueSince.IsZero() {
 		w.dueSince = time.Now()
@@ -108,7 +102,16 @@ func (w *snapshotWriter) updateSnapshots(ctx context.Context, view View) error {
 		return err
 	}
 	w.writtenAt = time.Now()
-	return errors.Join(w.findNewest(ctx, cluster), pruneArchive(ctx, cluster))
+	if err := w.findNewest(ctx, cluster); err != nil {
+		return err
+	}
+	// A damaged snapshot must not count toward keptSnapshotCount, or a series of them would displace the intact ones.
+	defect := w.unusableSnapshot.Swap(nil)
+	isReplaced := defect != nil && defect.isDamaged && defect.clusterID == view.ClusterID && defect.key < w.newest.key
+	if isReplaced {
+		return pruneArchive(ctx, cluster, defect.object)
+	}
+	return pruneArchive(ctx, cluster)
 }
 
 func (w *snapshotWriter) findNewest(ctx context.Context, cluster clusterStore) error {
@@ -132,31 +135,10 @@ func (w *snapshotWriter) findNewest(ctx context.Context, cluster clusterStore) e
 	return nil
 }
 
-// checkLog makes a snapshot due if the store has lost a segment that a restore needs.
-func (w *snapshotWriter) checkLog(ctx context.Context, cluster clusterStore, view View, archivedIndex uint64) error {
-	if time.Since(w.logCheckedAt) < time.Duration(1+view.Rank)*logCheckInterval {
-		return nil
-	}
-	w.logCheckedAt = time.Now()
-	segments, _, err := cluster.listDirectory(ctx, logDirectory)
-	if err != nil {
-		return err
-	}
-	lastIndex := w.newest.lastIndex
-	for _, listed := range segments {
-		if listed.firstIndex <= lastIndex+1 {
-			lastIndex = max(lastIndex, listed.lastIndex)
-		}
-	}
-	if lastIndex >= archivedIndex {
-		return nil
-	}
-	w.gapAfterKey = w.newest.key
-	return fmt.Errorf("%w: the store has lost entry %d, so a new snapshot is due", ErrGap, lastIndex+1)
-}
-
 func (w *snapshotWriter) isDue(view View) bool {
-	if w.newest.key == "" || w.newest.key == w.gapAfterKey || w.isSnapshotNeeded.Load() {
+	defect := w.unusableSnapshot.Load()
+	isUnusable := defect != nil && defect.clusterID == view.ClusterID && defect.key == w.newest.key
+	if w.newest.key == "" || isUnusable || w.isSnapshotNeeded.Load() {
 		return true
 	}
 	// writtenAt limits the effect of a store whose clock is behind.
@@ -190,6 +172,10 @@ func (w *snapshotWriter) writeSnapshot(ctx context.Context, cluster clusterStore
 	var header bytes.Buffer
 	snapshot, err := storage.ReadSnapshotHeader(io.TeeReader(reader, &header))
 	if err == nil {
+		// No later segment could correct the snapshot of a diverged state.
+		err = view.WaitForConfirmation(ctx, snapshot.Position.Index)
+	}
+	if err == nil {
 		last := entryID{Index: snapshot.Position.Index, Term: snapshot.Position.Term}
 		w.uploadedSnapshot.Store(&snapshotID{view.ClusterID, last})
 		defer w.uploadedSnapshot.Store(nil)
@@ -219,9 +205,12 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 }
 
 // pruneArchive deletes the older snapshots before the segments, so that each remaining snapshot has its log.
-func pruneArchive(ctx context.Context, cluster clusterStore) error {
+func pruneArchive(ctx context.Context, cluster clusterStore, damaged ...object) error {
 	ctx, cancel := context.WithTimeout(ctx, pruneTimeout)
 	defer cancel()
+	if err := deleteObjects(ctx, cluster, damaged); err != nil {
+		return err
+	}
 	snapshots, uploads, err := cluster.listDirectory(ctx, snapshotDirectory)
 	if err != nil || len(snapshots) == 0 {
 		return err

@@ -21,6 +21,7 @@ func (c *testCluster) getView(rank int) View {
 	return View{
 		ClusterID: c.machine.clusterID, Position: c.getPosition(), Rank: rank, Log: c.log,
 		ExportBackup:         c.exportBackup,
+		WaitForConfirmation:  func(context.Context, uint64) error { return nil },
 		ListReplacedClusters: func() ([]protocol.Hash, error) { return c.replacedIDs, nil },
 	}
 }

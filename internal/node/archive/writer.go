@@ -40,6 +40,8 @@ type View struct {
 	Log  Log
 	// ExportBackup writes the current state as `arbiter backup` saves it.
 	ExportBackup func(context.Context, io.Writer) error
+	// WaitForConfirmation returns once a majority has had this voter's state hash at index or later.
+	WaitForConfirmation func(ctx context.Context, index uint64) error
 	// ListReplacedClusters returns the clusters that a restore has replaced with this one.
 	ListReplacedClusters func() ([]protocol.Hash, error)
 }
@@ -63,6 +65,8 @@ type Writer struct {
 	isSnapshotNeeded atomic.Bool
 	// uploadedSnapshot is nil unless this voter is uploading one.
 	uploadedSnapshot atomic.Pointer[snapshotID]
+	// unusableSnapshot is nil, or the last snapshot from which a restore could not reach the archive's end.
+	unusableSnapshot atomic.Pointer[snapshotDefect]
 	// logSize is that of the last known head.
 	logSize atomic.Int64
 	// snapshotTime is when the newest snapshot was written, or the start of the process until one is known.
@@ -116,6 +120,7 @@ func (w *Writer) Run(ctx context.Context) {
 	}
 	group.Go(func() { (&logWriter{Writer: w, root: root, heads: make(chan headUpdate, 1)}).run(ctx) })
 	group.Go(func() { (&snapshotWriter{Writer: w, root: root}).run(ctx) })
+	group.Go(func() { (&verifier{Writer: w, root: root}).run(ctx) })
 	group.Wait()
 	_ = root.bucket.Close() // Every write has ended.
 }

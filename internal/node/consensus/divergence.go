@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -70,6 +72,22 @@ func (h *hashHistory) isConfirmed(minIndex, selfID uint64, voterIDs []uint64) bo
 		h.wasConfirmed.Store(true)
 	}
 	return h.wasConfirmed.Load()
+}
+
+// WaitForConfirmation returns once a majority of the voters has had this member's state at index or later.
+func (n *Incarnation) WaitForConfirmation(ctx context.Context, index uint64) error {
+	return service.WaitUntil(ctx, contactPollInterval, func() error {
+		if n.ctx.Err() != nil {
+			return service.MarkPermanent(ErrIncarnationEnded)
+		}
+		members := n.GetState().Members
+		n.hashes.mutex.Lock()
+		defer n.hashes.mutex.Unlock()
+		if count, _ := n.hashes.countMatches(index, n.dependencies.id, members.VoterIDs); count < members.GetMajority() {
+			return fmt.Errorf("only %d voters have confirmed the state at entry %d", count, index)
+		}
+		return nil
+	})
 }
 
 // countMatches counts the voters that agree at minIndex or later, this replica included. It requires the mutex.

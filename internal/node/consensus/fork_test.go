@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"io"
 	"testing"
@@ -109,4 +110,20 @@ func TestMatchAtAnEarlierIndexDecidesNothing(t *testing.T) {
 		require.Equal(t, index < 10, hashes.hasHashMismatch.Load())
 		require.Equal(t, index == 10, hashes.isConfirmed(10, selfID, voterIDs))
 	}
+}
+
+func TestStateIsConfirmedOnlyByAMajority(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		leader, followers := newTestCluster(t, 3).findLeader()
+		followers[0].stop()
+		leader.commit()
+		current := leader.getIncarnation()
+		require.NoError(t, current.WaitForConfirmation(t.Context(), current.GetState().Index))
+
+		followers[1].stop()
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		unappliedIndex := current.GetState().Index + 1000
+		require.ErrorContains(t, current.WaitForConfirmation(ctx, unappliedIndex), "only 1 voters")
+	})
 }

@@ -36,7 +36,7 @@ func (r *Replica) GetArchiveView() (archive.View, bool) {
 		ExportBackup: func(ctx context.Context, output io.Writer) error {
 			return r.exportBackup(ctx, current, peerapi.SnapshotRequest{}, output)
 		},
-		ListReplacedClusters: r.listReplacedClusters,
+		WaitForConfirmation: current.WaitForConfirmation, ListReplacedClusters: r.listReplacedClusters,
 	}
 	if certificate.Epoch <= getTournament(state).summary.ResolvedEpoch {
 		view.Certificate = certificate

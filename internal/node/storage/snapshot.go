@@ -3,6 +3,8 @@ package storage
 import (
 	"bufio"
 	"encoding/binary"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -36,6 +38,34 @@ func ReadSnapshot(input io.Reader) (Snapshot, error) {
 	snapshot, err := ReadSnapshotHeader(buffered)
 	snapshot.Pairs = func(yield func(key, value []byte) bool) { readPairs(buffered, yield) }
 	return snapshot, err
+}
+
+// ReadBackup passes each pair to visit. It fails unless the snapshot is complete and passes its checksums.
+// certificate is the root that follows the snapshot, unverified, or the zero value.
+func ReadBackup(
+	input io.Reader, visit func(key, value []byte),
+) (snapshot Snapshot, certificate protocol.Root, err error) {
+	buffered := bufio.NewReaderSize(input, snapshotBufferSize) // ReadSnapshot shares it, and so reads no further.
+	snapshot, err = ReadSnapshot(buffered)
+	if err != nil {
+		return snapshot, certificate, err
+	}
+	err = Catch(func() {
+		for key, value := range snapshot.Pairs {
+			visit(key, value)
+		}
+	})
+	if err != nil {
+		return snapshot, certificate, err
+	}
+	if _, err := buffered.Peek(1); errors.Is(err, io.EOF) {
+		return snapshot, certificate, nil
+	}
+	encoded, err := record.Read(buffered)
+	if err == nil {
+		err = json.Unmarshal(encoded, &certificate)
+	}
+	return snapshot, certificate, err
 }
 
 // ReadSnapshotHeader reads nothing beyond the header, and leaves Pairs nil.

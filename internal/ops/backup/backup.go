@@ -5,20 +5,14 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
-	"arbiter/internal/node/storage/record"
 	"arbiter/internal/platform/atomicfile"
 	"arbiter/protocol"
 )
-
-// readBufferSize is at least that of storage.ReadSnapshot, which therefore shares the buffer and reads no further.
-const readBufferSize = 1 << 20
 
 // Info describes a backup file.
 type Info struct {
@@ -61,35 +55,7 @@ func Stream(ctx context.Context, admin replica.Admin, output io.Writer) (info In
 }
 
 func copyBackup(output io.Writer, stream io.Reader) (info Info, err error) {
-	snapshot, _, err := readSnapshot(io.TeeReader(stream, output), func(_, _ []byte) { info.KeyCount++ })
+	snapshot, _, err := storage.ReadBackup(io.TeeReader(stream, output), func(_, _ []byte) { info.KeyCount++ })
 	info.GenesisHash, info.Position = snapshot.GenesisHash, snapshot.Position
 	return info, err
-}
-
-// readSnapshot passes each pair to visit. It fails unless the snapshot is complete and passes its checksums.
-// certificate is the root that follows the snapshot, unverified, or the zero value.
-func readSnapshot(
-	input io.Reader, visit func(key, value []byte),
-) (snapshot storage.Snapshot, certificate protocol.Root, err error) {
-	buffered := bufio.NewReaderSize(input, readBufferSize)
-	snapshot, err = storage.ReadSnapshot(buffered)
-	if err != nil {
-		return snapshot, certificate, err
-	}
-	err = storage.Catch(func() {
-		for key, value := range snapshot.Pairs {
-			visit(key, value)
-		}
-	})
-	if err != nil {
-		return snapshot, certificate, err
-	}
-	if _, err := buffered.Peek(1); errors.Is(err, io.EOF) {
-		return snapshot, certificate, nil
-	}
-	encoded, err := record.Read(buffered)
-	if err == nil {
-		err = json.Unmarshal(encoded, &certificate)
-	}
-	return snapshot, certificate, err
 }

@@ -92,7 +92,7 @@ func (s *source) loadFile(path string) error {
 }
 
 func (s *source) loadBackup(input io.Reader) (*replica.Replayer, error) {
-	snapshot, certificate, err := readSnapshot(input, s.state.Set)
+	snapshot, certificate, err := storage.ReadBackup(input, s.state.Set)
 	if err != nil {
 		return nil, err
 	}
