@@ -428,3 +428,18 @@ func TestCheckURL(t *testing.T) {
 		require.NotContains(t, CheckURL(text).Error(), "key:secret")
 	}
 }
+
+func TestSegmentsGrowWithABacklog(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		const entrySize = 1 << 20
+		c := newTestCluster(t, t.TempDir(), 1)
+		c.writeArchive(0, "")
+		data := string(make([]byte, entrySize))
+		for range 3 * minSegmentSize / entrySize {
+			c.appendEntry(data)
+		}
+		c.writeArchive(0, "")
+		require.Len(t, c.listPaths(logDirectory), 2, "the first upload gives the rate")
+		c.requireComplete()
+	})
+}

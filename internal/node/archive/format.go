@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -21,6 +20,8 @@ import (
 
 const (
 	formatVersion = 1
+	// encodingBufferSize fits a processor's cache.
+	encodingBufferSize = 256 << 10
 
 	headKey           = "head"
 	logDirectory      = "log"
@@ -56,7 +57,7 @@ type head struct {
 	WrittenAt time.Time `json:"writtenAt"`
 	// LogSize is the total size of all segments so far, including pruned ones.
 	LogSize int64 `json:"logSize"`
-	// HasBacklog means that the writer had more entries than fit into a segment, and goes on at once.
+	// HasBacklog means that the writer had more than minSegmentSize to write, and goes on at once.
 	HasBacklog bool `json:"hasBacklog,omitzero"`
 
 	// Only a segment has the other fields. Previous precedes its first entry. StateHash is that after Last, or zero if
@@ -66,23 +67,27 @@ type head struct {
 	Certificate protocol.Root `json:"certificate,omitzero"`
 }
 
-func encodeSegment(header head, entries []*raftpb.Entry) (encoded []byte, err error) {
+func encodeSegment(output io.Writer, header head, entries []*raftpb.Entry) error {
 	header.Version = formatVersion
-	if encoded, err = json.Marshal(header); err != nil {
-		return nil, err
+	encoded, err := json.Marshal(header)
+	if err != nil {
+		return err
 	}
-	size := record.HeaderSize + len(encoded)
+	encoded = record.Append(nil, encoded)
 	for _, entry := range entries {
-		size += record.HeaderSize + proto.Size(entry)
-	}
-	encoded = record.Append(make([]byte, 0, size), encoded)
-	for _, entry := range entries {
+		if len(encoded) >= encodingBufferSize {
+			if _, err := output.Write(encoded); err != nil {
+				return err
+			}
+			encoded = encoded[:0]
+		}
 		encoded = record.AppendWith(encoded, func(buffer []byte) []byte {
 			buffer, _ = proto.MarshalOptions{}.MarshalAppend(buffer, entry) // An entry has no required field.
 			return buffer
 		})
 	}
-	return encoded, nil
+	_, err = output.Write(encoded)
+	return err
 }
 
 func decodeHead(input io.Reader, clusterID protocol.Hash) (header head, err error) {
@@ -131,11 +136,7 @@ func (s clusterStore) readHead(ctx context.Context) (head, error) {
 // putSegment writes a head if entries is empty.
 func (s clusterStore) putSegment(ctx context.Context, key string, header head, entries []*raftpb.Entry) error {
 	header.ClusterID, header.WrittenAt = s.clusterID, time.Now().UTC()
-	encoded, err := encodeSegment(header, entries)
-	if err != nil {
-		return err
-	}
-	return s.putObject(ctx, key, bytes.NewReader(encoded))
+	return s.writeObject(ctx, key, func(output io.Writer) error { return encodeSegment(output, header, entries) })
 }
 
 // object is a segment or a snapshot, as its key describes it. A snapshot's firstIndex is 0.

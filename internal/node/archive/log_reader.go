@@ -19,7 +19,7 @@ import (
 )
 
 // maxPrefetchSize bounds the segments that are downloaded ahead of the replay.
-const maxPrefetchSize = 4 * maxSegmentSize
+const maxPrefetchSize = 2 * maxSegmentSize
 
 // These errors mean that the archive is not one complete history.
 var (

@@ -22,8 +22,12 @@ const (
 	// A leader reports a rollback once the archive has been ahead of it for rollbackDelay. A deposed leader is behind
 	// too, until it steps down.
 	rollbackDelay = 10 * time.Second
-	// maxSegmentSize can be exceeded by a segment of one entry.
-	maxSegmentSize = 16 << 20
+	// A segment holds what the last upload would have moved in targetUploadDuration, within these limits, or one entry.
+	// An S3 client uploads the parts of a larger one concurrently, and it still becomes visible at once, so no crash
+	// leaves a gap. See journal/archive.md.
+	minSegmentSize       = 16 << 20
+	maxSegmentSize       = 96 << 20
+	targetUploadDuration = time.Second
 	// requestTimeout applies to a request without data. Each minUploadRate bytes add a second.
 	requestTimeout = 5 * time.Second
 	minUploadRate  = 1 << 20
@@ -42,6 +46,10 @@ type logWriter struct {
 	// heads holds the newest head that is still to be written.
 	heads chan headUpdate
 	own   ownSegments
+	// uploadRate is that of the last segment in bytes a second, or 0 if its upload has failed.
+	uploadRate float64
+	// hasBacklog is set if the last pass has written a segment, and the next is due at once.
+	hasBacklog bool
 	// behindSince is zero unless the last pass has returned errRolledBack.
 	behindSince time.Time
 	// seenIndex is that of the last known head. seenAt is when it was first read, or zero if this voter wrote it.
@@ -60,14 +68,15 @@ func (w *logWriter) run(ctx context.Context) {
 	defer group.Wait()
 	defer close(w.heads)
 	failures := failureLog{writer: w.Writer, task: "archive the log"}
-	for service.Sleep(ctx, pollInterval) {
+	for (w.hasBacklog && ctx.Err() == nil) || service.Sleep(ctx, pollInterval) {
+		w.hasBacklog = false
 		view, exists := w.options.GetView()
 		if !exists || w.lag.getAge() < getDelay(view) {
 			continue
 		}
 		err := w.extendArchive(ctx, view, getDelay(view))
 		hasFailed := w.isRollbackUnconfirmed(err) || failures.recordResult(err)
-		if hasFailed || (w.isSnapshotNeeded.Load() && !w.hasUploadBacklog()) {
+		if hasFailed || (w.isSnapshotNeeded.Load() && !w.hasBacklog) {
 			service.Sleep(ctx, retryInterval)
 		}
 	}
@@ -78,11 +87,6 @@ func (w *logWriter) run(ctx context.Context) {
 			failures.recordResult(err)
 		}
 	}
-}
-
-// hasUploadBacklog reports whether the next segment after an unfinished snapshot is due at once.
-func (w *logWriter) hasUploadBacklog() bool {
-	return w.uploadedSnapshot.Load() != nil && w.own.last.HasBacklog
 }
 
 func (w *logWriter) isRollbackUnconfirmed(err error) bool {
@@ -181,7 +185,10 @@ func (w *logWriter) recordHead(current head, view View) {
 }
 
 func (w *logWriter) writeSegment(ctx context.Context, cluster clusterStore, view View, previous head) error {
-	entries, err := view.Log.Entries(previous.Last.Index+1, view.Position.Index+1, maxSegmentSize)
+	start := time.Now()
+	sizeLimit := min(max(uint64(w.uploadRate*targetUploadDuration.Seconds()), minSegmentSize), maxSegmentSize)
+	w.uploadRate = 0
+	entries, err := view.Log.Entries(previous.Last.Index+1, view.Position.Index+1, sizeLimit)
 	if err != nil {
 		return err
 	}
@@ -189,18 +196,20 @@ func (w *logWriter) writeSegment(ctx context.Context, cluster clusterStore, view
 	for _, entry := range entries {
 		next.LogSize += int64(len(entry.GetData()))
 	}
-	next.HasBacklog = next.Last.Index < view.Position.Index
+	size, isPartial := next.LogSize-previous.LogSize, next.Last.Index < view.Position.Index
+	next.HasBacklog = isPartial || size > minSegmentSize
 	header := next
 	header.Previous = previous.Last
-	if !header.HasBacklog {
+	if !isPartial {
 		header.StateHash, header.Certificate = view.Position.StateHash, view.Certificate
 	}
-	ctx, cancel := context.WithTimeout(ctx, getUploadTimeout(next.LogSize-previous.LogSize))
+	ctx, cancel := context.WithTimeout(ctx, getUploadTimeout(size))
 	defer cancel()
 	key := formatSegmentKey(previous.Last.Index+1, next.Last)
 	if err := cluster.putSegment(ctx, key, header, entries); err != nil {
 		return err
 	}
 	w.own.last, w.own.lastKey = next, key
+	w.uploadRate, w.hasBacklog = float64(size)/max(time.Since(start), time.Millisecond).Seconds(), next.HasBacklog
 	return nil
 }

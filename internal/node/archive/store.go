@@ -65,8 +65,15 @@ func (s store) selectDirectory(name string) store {
 	return s
 }
 
-// putObject makes the object visible only once it is complete and durable.
 func (s store) putObject(ctx context.Context, key string, content io.Reader) error {
+	return s.writeObject(ctx, key, func(output io.Writer) error {
+		_, err := io.Copy(output, content)
+		return err
+	})
+}
+
+// writeObject makes the object visible only once it is complete and durable.
+func (s store) writeObject(ctx context.Context, key string, writeContent func(io.Writer) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// file stays nil in an object store. A directory's driver renames the file without a sync.
@@ -81,7 +88,7 @@ func (s store) putObject(ctx context.Context, key string, content io.Reader) err
 	if err != nil {
 		return fmt.Errorf("write %s: %w", key, err)
 	}
-	if _, err = io.Copy(writer, content); err == nil && file != nil {
+	if err = writeContent(writer); err == nil && file != nil {
 		err = file.Sync()
 	}
 	if err != nil {
