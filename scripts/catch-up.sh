@@ -5,13 +5,15 @@
 #   sudo scripts/catch-up.sh bin OUTPUT_DIRECTORY
 #
 # Each run prints one line of JSON. RUNS lists the percentages of the state that the voter lacks. With the suffix "kill",
-# its process is killed once it has received half of that. ITEMS is the size of the state in KB, and CONGESTION_CONTROL
-# that of the hosts' TCP. It needs Linux, iproute2, curl, jq, and 20 GB in TMPDIR.
+# its process is killed once it has received half of that. With "down", it starts with the whole state, and is down while
+# the others commit that much log, in deposits. ITEMS is the size of the state in KB, and CONGESTION_CONTROL that of the
+# hosts' TCP. It needs Linux, iproute2, curl, jq, and 20 GB in TMPDIR.
 set -euo pipefail
 
 # shellcheck source=scripts/capped-deployment.sh
 source "$(dirname "$0")/capped-deployment.sh"
 item_count=${ITEMS:-5000000}
+deposit_size=160
 hosts=(192.0.2.1 192.0.2.2 192.0.2.3)
 
 get_data_directory() { echo "$deployment/hosts/${hosts[$1 - 1]}/node-$1/data"; }
@@ -35,19 +37,27 @@ stop_writes() {
 	wait "${process_ids[writes]}"
 }
 
-# measure_run PERCENT[kill] replaces the deployment, because a voter's peers remember how far it has come.
+# measure_run PERCENT[kill|down] replaces the deployment, because a voter's peers remember how far it has come.
 measure_run() {
-	local lacking_count=$((item_count * ${1%kill} / 100))
+	local lacking_count=$((item_count * ${1%%[a-z]*} / 100))
+	local omitted_count=$lacking_count
+	if [[ $1 == *down ]]; then omitted_count=0; fi
 	rm -rf "${deployment:?}"/*
 	arbiter init --dir "$deployment" "${hosts[@]/#/--hosts=}" >"$output_directory/set-up.log" 2>&1
 	for number in 1 2 3; do
-		catchup fill --all-items "$item_count" --items $((item_count - (number == 3 ? lacking_count : 0))) \
+		catchup fill --all-items "$item_count" --items $((item_count - (number == 3 ? omitted_count : 0))) \
 			"$(get_data_directory "$number")" &
 	done
 	wait
 	for name in node-{1,2}; do start_instance "$name"; done
 	for name in node-{1,2}; do wait_until_ready "$name"; done
-	sleep 15 # The voters verify their states.
+	if [[ $1 == *down ]]; then
+		start_instance node-3
+		wait_until_ready node-3
+		stop_instance node-3
+		catchup write --count $((lacking_count * 1000 / deposit_size)) "$deployment" "https://${hosts[0]}:7400"
+	fi
+	sleep 15 # The voters verify their states, and compact their logs.
 	start_writes before
 	sleep 5
 	stop_writes
@@ -81,4 +91,4 @@ for host in "${hosts[@]}"; do
 	create_host "$host"
 	ip -n "$host" route replace 192.0.2.0/24 dev eth0 congctl "${CONGESTION_CONTROL:-cubic}"
 done
-for run in ${RUNS:-100 100kill 20 1}; do measure_run "$run"; done
+for run in ${RUNS:-100 100kill 20 1 1down}; do measure_run "$run"; done

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/urfave/cli/v3"
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/node/storage"
 	"arbiter/internal/node/storage/raftlog"
@@ -29,7 +30,8 @@ const (
 	indexTable = 0xf1
 	itemSize   = 950
 
-	writeInterval = 5 * time.Millisecond
+	writeInterval        = 5 * time.Millisecond
+	concurrentWriteCount = 256
 )
 
 func main() {
@@ -45,6 +47,9 @@ func main() {
 		{
 			Name: "write", Usage: "submit 200 deposits a second until a signal, and print their latencies",
 			ArgsUsage: "DEPLOYMENT URL", Action: measureWrites,
+			Flags: []cli.Flag{
+				&cli.IntFlag{Name: "count", Usage: "submit this many deposits as fast as possible instead"},
+			},
 		},
 	}})
 }
@@ -124,15 +129,27 @@ func measureWrites(ctx context.Context, command *cli.Command) error {
 	if err := arbiter.Connect(ctx); err != nil {
 		return err
 	}
+	submitDeposit := func() error {
+		deposit := protocol.Deposit{Account: custodian.Address(), Amount: protocol.NewAmount(1)}
+		binary.BigEndian.PutUint64(deposit.DepositID[:], rand.Uint64())
+		_, err := arbiter.SignAndSubmit(context.WithoutCancel(ctx), custodian, &protocol.Submission{Deposit: &deposit})
+		return err
+	}
+	if count := command.Int("count"); count > 0 {
+		var group errgroup.Group
+		group.SetLimit(concurrentWriteCount)
+		for range count {
+			group.Go(submitDeposit)
+		}
+		return group.Wait()
+	}
 	var writes sync.WaitGroup
 	var mutex sync.Mutex
 	var latenciesMs []float64
 	for ticks := time.Tick(writeInterval); ctx.Err() == nil; <-ticks {
 		writes.Go(func() {
-			deposit := protocol.Deposit{Account: custodian.Address(), Amount: protocol.NewAmount(1)}
-			binary.BigEndian.PutUint64(deposit.DepositID[:], rand.Uint64())
-			submission, start := &protocol.Submission{Deposit: &deposit}, time.Now()
-			_, writeErr := arbiter.SignAndSubmit(context.WithoutCancel(ctx), custodian, submission)
+			start := time.Now()
+			writeErr := submitDeposit()
 			mutex.Lock()
 			defer mutex.Unlock()
 			latenciesMs = append(latenciesMs, float64(time.Since(start).Microseconds())/1000)

@@ -269,3 +269,30 @@ func TestDownloadBeforeAnElectionIsNeverFromANonVotingReplica(t *testing.T) {
 		require.Less(t, lagging.GetState().Index, uint64(1000))
 	})
 }
+
+func TestLogIsKeptForAVoterThatIsDown(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 3)
+		retention := storage.Retention{
+			Interval: 50 * time.Millisecond, PassCount: 2, EntryCount: 2, AbsentVoterFraction: math.MaxUint32,
+		}
+		for _, n := range cluster.nodes {
+			n.settings.Retention = retention
+		}
+		cluster.startNodes()
+		leader, followers := cluster.findLeader()
+		absent := followers[0]
+		leader.commitUntilCompacted(leader, leader.GetState().Index+1)
+		absent.readCount()
+		absent.stop()
+		absentIndex, generations := leader.GetState().Index, absent.listGenerations()
+		for range 20 {
+			leader.commit()
+			time.Sleep(retention.Interval)
+		}
+		absent.start()
+		require.Equal(t, leader.readCount(), absent.readCount())
+		require.Equal(t, generations, absent.listGenerations(), "the voter has installed a snapshot")
+		leader.commitUntilCompacted(leader, absentIndex+10)
+	})
+}

@@ -224,6 +224,8 @@ func (l *loop) tick() {
 	}
 	l.earlyCommit.isDistant = l.elector.getRoundTrip() >= earlyCommitRoundTrip
 	l.store.RetainEntriesAfter(l.peers.GetNeededIndex())
+	firstIndex, _ := l.store.Log.FirstIndex()
+	l.store.RetainEntriesForAbsentVoter(l.peers.GetLastNeededIndex(l.node.getApplied().Members.VoterIDs, firstIndex-1))
 	l.barriers.expire(now)
 	if errors.Is(l.barriers.checkRecent(now), ErrNoQuorum) || diskErr != nil {
 		l.pending.abandon(now, ErrNoQuorum)

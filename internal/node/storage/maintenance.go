@@ -3,6 +3,8 @@ package storage
 import (
 	"context"
 	"time"
+
+	"arbiter/internal/node/storage/raftlog"
 )
 
 const (
@@ -13,6 +15,9 @@ const (
 	compactionDeleteCount = 50_000
 	// maxRetainedSegments bounds the log that is kept for a peer which never catches up, to 4 GiB.
 	maxRetainedSegments = 256
+	// minEntryWeight is the least size with which an entry counts toward Retention.AbsentVoterFraction. It stands for the
+	// entry's memory and the fixed cost of its replay.
+	minEntryWeight = 4 << 10
 )
 
 // Retention is how much of the applied log is kept, so that a lagging follower needs no snapshot.
@@ -21,10 +26,15 @@ type Retention struct {
 	Interval time.Duration
 	// An entry is kept for PassCount passes, and while it is one of the last EntryCount.
 	PassCount, EntryCount int
+	// AbsentVoterFraction of the state's size is kept for a voter that is down. The comparison of two states takes time
+	// in proportion to their size, and is faster only than a replay of more than that. See journal/catch-up.md.
+	AbsentVoterFraction float64
 }
 
 // DefaultRetention covers a restart of a follower under load, and half an hour without load.
-var DefaultRetention = Retention{Interval: time.Second, PassCount: 10, EntryCount: 20_000}
+var DefaultRetention = Retention{
+	Interval: time.Second, PassCount: 10, EntryCount: 20_000, AbsentVoterFraction: 1.0 / 16,
+}
 
 type maintainer struct {
 	*Store
@@ -37,6 +47,8 @@ type maintainer struct {
 	flushedIndexes []uint64
 	// sweptSegment is the last segment that reclaimSegments examined.
 	sweptSegment uint64
+	// keptSegmentCount compacted segments hold bodies of the state.
+	keptSegmentCount int
 	// scrubKey is where scrub continues, once scrubAt has passed.
 	scrubKey []byte
 	scrubAt  time.Time
@@ -97,6 +109,18 @@ func (m *maintainer) runPass(ctx context.Context) {
 // RetainEntriesAfter keeps the entries after index from compaction, until the next call. 0 retains none.
 func (s *Store) RetainEntriesAfter(index uint64) { s.retainedIndex.Store(index) }
 
+// RetainEntriesForAbsentVoter is RetainEntriesAfter within the limit of Retention.AbsentVoterFraction.
+func (s *Store) RetainEntriesForAbsentVoter(index uint64) { s.absentVoterIndex.Store(index) }
+
+// isReplayFaster reports whether the entries after index are within Retention.AbsentVoterFraction.
+func (m *maintainer) isReplayFaster(index uint64) bool {
+	stateSize := m.db.pebble.Metrics().Total().TablesSize + int64(m.keptSegmentCount)*raftlog.SegmentSize
+	lastIndex, _ := m.Log.LastIndex()
+	segmentCount := m.Log.CountSegmentsAfter(index)
+	logSize := max(segmentCount*raftlog.SegmentSize, (lastIndex-index)*minEntryWeight)
+	return segmentCount <= m.segmentLimit && float64(logSize) <= float64(stateSize)*m.retention.AbsentVoterFraction
+}
+
 func (m *maintainer) compactLog() {
 	m.readersMutex.Lock()
 	isExporting := m.exportCount > 0
@@ -109,6 +133,9 @@ func (m *maintainer) compactLog() {
 	retainedIndex := m.retainedIndex.Load()
 	if retainedIndex != 0 && m.Log.CountSegmentsAfter(retainedIndex) <= m.segmentLimit {
 		index = min(index, retainedIndex)
+	}
+	if absentIndex := m.absentVoterIndex.Load(); absentIndex != 0 && absentIndex < index && m.isReplayFaster(absentIndex) {
+		index = absentIndex
 	}
 	m.flushedIndexes = append(m.flushedIndexes, index)
 	if len(m.flushedIndexes) > m.retention.PassCount {

@@ -28,3 +28,25 @@ func TestLogIsKeptForAPeerOnlyUpToTheSegmentLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestLogIsKeptForAnAbsentVoterInProportionToTheState(t *testing.T) {
+	f := newFixture(t)
+	for range 3 {
+		f.closeStore()
+		f.openStore() // The next entry goes to another segment.
+		f.commit([]byte("entry"), func(*State) {})
+	}
+	lastIndex, _ := f.store.Log.LastIndex()
+	f.store.RetainEntriesForAbsentVoter(lastIndex - 3)
+	for _, stateSegmentCount := range []int{48, 47} {
+		m := maintainer{
+			Store: f.store, retention: Retention{PassCount: 1, AbsentVoterFraction: 1.0 / 16},
+			segmentLimit: maxRetainedSegments, flushedIndex: lastIndex, keptSegmentCount: stateSegmentCount,
+		}
+		for range 2 {
+			require.NoError(t, Catch(m.compactLog))
+		}
+		firstIndex, _ := f.store.Log.FirstIndex()
+		require.Equal(t, stateSegmentCount == 48, firstIndex == lastIndex-2, stateSegmentCount)
+	}
+}

@@ -37,6 +37,7 @@ func (m *maintainer) reclaimSegments(ctx context.Context) {
 			inlinedSegments = append(inlinedSegments, segment)
 		}
 	}
+	m.keptSegmentCount = len(segments) - len(inlinedSegments)
 	if len(inlinedSegments) == 0 {
 		return
 	}

@@ -35,8 +35,8 @@ type Store struct {
 	directory *Directory
 	// isVerified is set if the state needs no verification at this start.
 	isVerified bool
-	// retainedIndex is the argument of RetainEntriesAfter.
-	retainedIndex atomic.Uint64
+	// retainedIndex and absentVoterIndex are the arguments of RetainEntriesAfter and RetainEntriesForAbsentVoter.
+	retainedIndex, absentVoterIndex atomic.Uint64
 
 	stateMutex sync.RWMutex
 	state      State

@@ -45,6 +45,8 @@ type Peer struct {
 	// Only the goroutine that pings writes the fields below.
 	status    atomic.Pointer[peerapi.Status]
 	roundTrip atomic.Int64
+	// lastNeededIndex is the last NeededIndex other than 0. Unlike status, it outlasts a failure.
+	lastNeededIndex atomic.Uint64
 	// pingDuration is that of the last answered ping.
 	pingDuration atomic.Int64
 	padding      paddingSchedule
@@ -192,6 +194,9 @@ func (p *Peer) recordAnswer(answer *peerapi.Status, elapsed time.Duration) {
 	p.pingDuration.Store(int64(elapsed))
 	if min(elapsed, time.Since(*p.reachableSince.Load())) > maxUninterruptedPing {
 		p.reachableSince.Store(new(answer.ReceivedAt))
+	}
+	if answer.NeededIndex != 0 {
+		p.lastNeededIndex.Store(answer.NeededIndex)
 	}
 	if p.status.Swap(answer) == nil {
 		p.set.options.Logger.Info("peer is reachable", "peer", p.Name)

@@ -205,3 +205,16 @@ func (s *Set) GetNeededIndex() (lowest uint64) {
 	}
 	return lowest
 }
+
+// GetLastNeededIndex returns the lowest index from minIndex on after which one of the peers with the IDs needed the log
+// when it last answered, or 0.
+func (s *Set) GetLastNeededIndex(ids []uint64, minIndex uint64) (lowest uint64) {
+	for _, id := range ids {
+		if known := s.Find(id); known != nil {
+			if index := known.lastNeededIndex.Load(); index >= max(minIndex, 1) && (lowest == 0 || index < lowest) {
+				lowest = index
+			}
+		}
+	}
+	return lowest
+}
