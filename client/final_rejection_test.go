@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
+	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/nodetest"
 	"arbiter/internal/tournament"
@@ -27,13 +28,27 @@ func (r delayingReplica) Submit(command tournament.Command, done func(tournament
 }
 
 func TestDelayedCopyHasNoEffectAfterTheRejectedRetryOfAnotherClient(t *testing.T) {
+	err := submitDelayedCopy(t, func(nowMs protocol.Uint64) protocol.Uint64 {
+		return protocol.NewExpiringNonce(nowMs + 1500)
+	})
+	require.Equal(t, protocol.ReasonExpired, protocol.GetReason(err))
+}
+
+// Known issue KD42.
+func TestDelayedCopyWithoutAnExpiryHasNoEffectAfterARejection(t *testing.T) {
+	err := submitDelayedCopy(t, func(protocol.Uint64) protocol.Uint64 { return 1 })
+	knownissue.ExpectFailure(t, err == nil, "a proposal acts after its copy was rejected")
+}
+
+// submitDelayedCopy returns the result of a proposal that arrives after another copy was rejected.
+func submitDelayedCopy(t *testing.T, newNonce func(nowMs protocol.Uint64) protocol.Uint64) error {
 	chain := nodetest.StartChain(t, protocoltest.WithLatestRules)
 	delaying := delayingReplica{chain.Replica, make(chan tournament.Command, 1)}
 	proposer := protocol.GenerateSigner()
 	chain.Submit(t, chain.SignSeal(1), chain.SignBond(proposer.Address()))
 	summary, err := chain.Client.GetSummary(t.Context())
 	require.NoError(t, err)
-	nonce := protocol.NewExpiringNonce(summary.NowMs + 1500)
+	nonce := newNonce(summary.NowMs)
 	proposal := chain.SignProposal(proposer, chain.ComputeChild(chain.GetGenesisClaim()), nonce)
 	openClient := func(endpoint string) *client.Client {
 		return nodetest.OpenClient(t, client.Options{Endpoints: []string{endpoint}, FailoverTimeout: time.Hour})
@@ -50,7 +65,7 @@ func TestDelayedCopyHasNoEffectAfterTheRejectedRetryOfAnotherClient(t *testing.T
 	chain.Submit(t, chain.SignBond(proposer.Address()))
 	outcomes := make(chan tournament.Outcome, 1)
 	chain.Replica.Submit(<-delaying.commands, func(outcome tournament.Outcome) { outcomes <- outcome })
-	require.Equal(t, protocol.ReasonExpired, protocol.GetReason((<-outcomes).Err))
+	return (<-outcomes).Err
 }
 
 // Nothing else advances arbiter time in this cluster.

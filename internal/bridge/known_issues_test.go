@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/knownissue"
@@ -189,4 +192,41 @@ func TestTwoCopiesOfARecordOfAnEarlierVersionCountOnce(t *testing.T) {
 			return nil
 		}))
 	knownissue.ExpectFailure(t, bridgeCount == 2, "one record counts for two bridges")
+}
+
+// The silent bridge has paid a second release after the copy was taken. Known issue imports-1.
+func TestImportRefusesAnOutdatedCopyOfARecord(t *testing.T) {
+	unavailable := httptest.NewServer(rpc.NewServer())
+	t.Cleanup(unavailable.Close)
+	running := recordReleases(t, openTestStore(t, vfs.NewMem()), 0, 1)
+	setRecordSigner(t, running.store, runningSigner)
+	network := serveRecord(t, running)
+	network.BridgeURLs = []string{unavailable.URL}
+	importRecord := func(numbers ...uint64) ([]protocol.Hash, error) {
+		dataDir := createStoppedRecord(t, stoppedSigner, 0, numbers...)
+		return listImportedHashes(t, NewDeploymentSource(newRestoredArbiter(t, 1), network, dataDir))
+	}
+	paid := newClaim(t, 1, 2).toRelease().WithdrawalHash
+	hashes, err := importRecord(1, 2)
+	require.NoError(t, err)
+	require.Contains(t, hashes, paid)
+	hashes, err = importRecord(1)
+	knownissue.ExpectFailure(t, err == nil && !slices.Contains(hashes, paid), "the import omits a paid release")
+}
+
+// Known issue replica-names.
+func TestReplicaWithTwoNamesHidesNoPause(t *testing.T) {
+	var isPaused [2]bool
+	for index := range isPaused {
+		clocktest.RunTest(t, func(t *testing.T) {
+			honest, faulty := newCluster(protocol.RuleVersion5)
+			honest.control.Paused = true
+			replicas := newPolledReplicas(faulty, []*fakeArbiter{honest, faulty}[index], honest)
+			f, _ := startFollower(t, faulty, openTestStore(t, vfs.NewMem()), replicas...)
+			advanceClock(2 * majorityTimeout)
+			isPaused[index] = f.store.getHeader().Control.Paused
+		})
+	}
+	require.True(t, isPaused[0], "with one name")
+	knownissue.ExpectFailure(t, !isPaused[1], "a replica with two of three URLs hides a pause from a bridge")
 }

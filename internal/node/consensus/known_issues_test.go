@@ -127,3 +127,28 @@ func TestForkBehindTheCompactedLogsIsReported(t *testing.T) {
 			"a snapshot replaces a fork without a report")
 	})
 }
+
+// Known issue majority-contact.
+func TestLearnerThatIsAheadIsNoMajorityContact(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		restarted, voters, learner := cluster.nodes[0], cluster.nodes[1:3], cluster.addNode()
+		restarted.commitMemberChange(raftpb.ConfChangeAddLearnerNode, learner.member)
+		restarted.commit()
+		learner.start()
+		restarted.stop()
+		voters[0].commit()
+		learner.readCount()
+		for _, n := range voters {
+			n.stop()
+		}
+		require.Eventually(t, func() bool { return !learner.service.getStatus().IsReady }, testTimeout, pollInterval)
+		restarted.start()
+		current := restarted.waitForIncarnation()
+		require.Eventually(t, func() bool {
+			return current.HasReplayedLog() && restarted.GetPeers().GetStatus(learner.GetID()) != nil
+		}, testTimeout, pollInterval)
+		knownissue.ExpectFailure(t, current.hasMajorityContact(),
+			"a restarted voter that reaches only a learner stops waiting for its witnesses")
+	})
+}

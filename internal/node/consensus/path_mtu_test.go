@@ -7,10 +7,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/platform/clocktest"
+	"arbiter/internal/wire/codec"
 )
 
 func TestLeaderBehindAPathMTUBlackHoleIsReplaced(t *testing.T) {
@@ -29,6 +31,34 @@ func TestLeaderBehindAPathMTUBlackHoleIsReplaced(t *testing.T) {
 			for _, follower := range followers {
 				follower.commit()
 			}
+		})
+	}
+}
+
+// largeCommand is as many increments as its value.
+type largeCommand int
+
+func (c largeCommand) GetSize() int { return int(c) }
+
+func (c largeCommand) Encode(encoder *codec.Codec) { encoder.Fixed(make([]byte, c)) }
+
+func (largeCommand) Complete(any, int, error) {}
+
+// The probes wait behind the forwarded proposals, while the pings and the acknowledgements still arrive.
+func TestLeaderThatReceivesNoLargeProposalIsReplacedInTime(t *testing.T) {
+	for name, maxPacketSize := range map[string]int{"jumbo frames": 4000, "no ping": 12_000} {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
+			cluster := startLinkedCluster(t, 3)
+			leader, followers := cluster.findLeader()
+			for _, follower := range followers {
+				follower.commit()
+			}
+			for _, follower := range followers {
+				cluster.proxies[link{follower, leader}].SetMaxPacketSize(maxPacketSize)
+				require.NoError(t, follower.getIncarnation().SubmitCommands(largeCommand(256<<10)))
+			}
+			time.Sleep(MaxTimeLead)
+			require.True(t, slices.ContainsFunc(followers, (*testNode).IsLeader))
 		})
 	}
 }

@@ -37,3 +37,10 @@ func TestRestoreRefusesARecordWithAForgedPayout(t *testing.T) {
 	isListed := err == nil && f.restoreAndStart(t, options).readAnswers(t).Record.Payouts[0].Recipient == attacker
 	knownissue.ExpectFailure(t, isListed, "the restored cluster lists a payout with the recipient of a forged record")
 }
+
+// If the approved change was never applied, a and d can start while b and c are a majority of the lost cluster.
+// Known issue migration-1.
+func TestRestoreFencesTheVotersBeforeAnUnappliedReplacement(t *testing.T) {
+	err := fenceCase{source: "abc", approved: []string{"abcd", "abd"}, members: "abd"}.runRestore(t)
+	knownissue.ExpectFailure(t, err == nil, "a restore keeps keys of which a majority may have no fence")
+}

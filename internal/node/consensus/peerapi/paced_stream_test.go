@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/node/consensus/peerapi/peerpb"
 	"arbiter/internal/platform/clocktest"
 )
@@ -38,13 +39,15 @@ type delayedFrame struct {
 type linkEnd struct {
 	ctx           context.Context //nolint:containedctx // A stream has one.
 	output, input *testLink
+	// wakeUpDelays, if set, draws the time for which the process waits for a processor after each wait for a frame.
+	wakeUpDelays func() time.Duration
 }
 
 func newLinkEnds(t *testing.T, roundTrip time.Duration) (near, far linkEnd) {
 	t.Cleanup(func() { time.Sleep(time.Hour) }) // The frames in flight arrive.
 	newLink := func() *testLink { return &testLink{frames: make(chan delayedFrame, 1<<16), delay: roundTrip / 2} }
-	near = linkEnd{t.Context(), newLink(), newLink()}
-	return near, linkEnd{t.Context(), near.input, near.output}
+	near = linkEnd{ctx: t.Context(), output: newLink(), input: newLink()}
+	return near, linkEnd{ctx: t.Context(), output: near.input, input: near.output}
 }
 
 func (e linkEnd) Context() context.Context { return e.ctx }
@@ -62,9 +65,13 @@ func (e linkEnd) SendMsg(message any) error {
 }
 
 func (e linkEnd) RecvMsg(message any) error {
+	start := time.Now()
 	select {
 	case frame := <-e.input.frames:
 		time.Sleep(time.Until(frame.arrivesAt))
+		if e.wakeUpDelays != nil && time.Since(start) > 0 {
+			time.Sleep(e.wakeUpDelays())
+		}
 		return proto.Unmarshal(frame.encoded, message.(proto.Message))
 	case <-e.ctx.Done():
 		return e.ctx.Err()
@@ -101,6 +108,24 @@ func TestPacedStreamFillsALinkWithoutAQueue(t *testing.T) {
 			near.output.change(func() { require.Less(t, near.output.maxQueueDelay, 3*targetQueueDelay) })
 		})
 	}
+}
+
+// Known issue starved-catch-up.
+func TestPacedStreamFillsTheLinkToAStarvedReceiver(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		const size, meanDelay = 24 << 20, 25 * time.Millisecond
+		near, far := newLinkEnds(t, 200*time.Microsecond)
+		random := rand.New(rand.NewPCG(1, 1))
+		far.wakeUpDelays = func() time.Duration { return time.Duration(random.Int64N(int64(2 * meanDelay))) }
+		sender, receiver := newPacedStream(near), newPacedStream(far)
+		go func() { _, _ = io.Copy(sender, rand.NewChaCha8([32]byte{})) }()
+		start := time.Now()
+		_, err := io.CopyN(io.Discard, receiver, size)
+		require.NoError(t, err)
+		linkFraction := size / time.Since(start).Seconds() / linkBytesPerSecond
+		t.Logf("%.1f%% of the link", 100*linkFraction)
+		knownissue.ExpectFailure(t, linkFraction < 0.5, "the window takes a scheduler's delays for a queue")
+	})
 }
 
 func TestPacedStreamDeliversWhileTheOtherDirectionIsUnread(t *testing.T) {
