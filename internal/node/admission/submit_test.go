@@ -147,6 +147,20 @@ func TestPaddedTargetsAreAllChecked(t *testing.T) {
 	})
 }
 
+func TestRejectedProofsDoNotShieldTheirTarget(t *testing.T) {
+	runHarness(t, func(t *testing.T, h *harness) {
+		prover, faulty := protocol.GenerateSigner(), h.GenerateFaultyChild(h.genesis)
+		proof := h.SignFaultProof(prover, h.correct, faulty.ID)
+		require.Zero(t, h.submitConcurrently(proof)["accepted"], "before the claim exists")
+		h.applySubmissions(h.SignProposal(h.bondIdentity(), faulty, 0))
+		agreeing := h.Sign(prover, protocol.Submission{ProveFault: &protocol.ProveFault{
+			Receipt: h.SignReceipts(h.correct, prover.Address())[0], Targets: []protocol.Hash{faulty.ID},
+		}})
+		require.Equal(t, counts{protocol.ReasonNoFault: 1}, h.submitConcurrently(agreeing))
+		require.Equal(t, counts{"accepted": 1}, h.submitConcurrently(proof))
+	})
+}
+
 func TestErrorOrder(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		// The claim is not pending, so the state rejects each of these proofs too.

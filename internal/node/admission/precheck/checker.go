@@ -14,7 +14,11 @@ import (
 	"arbiter/protocol"
 )
 
-const receiptCacheCapacity = 4 * protocol.MaxSegmentCount
+const (
+	receiptCacheCapacity = 4 * protocol.MaxSegmentCount
+	// comparisonCacheCapacity takes about 2 MB.
+	comparisonCacheCapacity = 8 * protocol.MaxTargets
+)
 
 // Replica is the part of *replica.Replica that the checks use.
 type Replica interface {
@@ -59,6 +63,8 @@ type Checker struct {
 	inFlight *inFlightSet
 	// receiptSigners makes a copied receipt cost no signature recovery. Only executors' receipts enter it.
 	receiptSigners *lru.Cache[protocol.Receipt, protocol.Address]
+	// uncontradicted spares the reads of a rejected proof's second check, which follows the barrier, and of its copies.
+	uncontradicted *lru.Cache[comparison, struct{}]
 	// withheldEntries limits the log entries whose only purpose is to advance arbiter time toward an expiry.
 	withheldEntries *rate.Limiter
 }
@@ -68,6 +74,7 @@ func NewChecker(replica Replica, getRules func() *protocol.Rules) *Checker {
 	return &Checker{
 		replica: replica, domain: replica.Domain(), getRules: getRules, inFlight: newInFlightSet(),
 		receiptSigners:  lru.NewCache[protocol.Receipt, protocol.Address](receiptCacheCapacity),
+		uncontradicted:  lru.NewCache[comparison, struct{}](comparisonCacheCapacity),
 		withheldEntries: rate.NewLimiter(withheldEntriesPerSecond, 1),
 	}
 }

@@ -130,14 +130,26 @@ func (c *candidate) checkPendingTargets(targets []protocol.Hash) {
 	c.checkTargets(targets)
 }
 
+// comparison holds all that decides whether a receipt contradicts a claim, because a claim's ID covers its checkpoints.
+type comparison struct {
+	claimID, preRoot, postRoot protocol.Hash
+	segment                    protocol.Uint64
+}
+
 // filterTargets drops the targets that the receipt contradicts under no parent. It reads their checkpoints outside a
 // view, so a padded list does not delay the state machine.
 func (c *candidate) filterTargets(targets []protocol.Hash) (contradicted []protocol.Hash, err error) {
 	receipt := &c.ProveFault.Receipt
 	err = c.checker.replica.ReadArchive(func(archive tournament.Archive) {
 		for _, id := range targets {
-			if receipt.Contradicts(receipt.PreRoot, archive.GetCheckpoints(id)) {
+			key := comparison{id, receipt.PreRoot, receipt.PostRoot, receipt.Segment}
+			if c.checker.uncontradicted.Contains(key) {
+				continue
+			}
+			if checkpoints := archive.GetCheckpoints(id); receipt.Contradicts(receipt.PreRoot, checkpoints) {
 				contradicted = append(contradicted, id)
+			} else if checkpoints != nil { // A claim that is absent may arrive later.
+				c.checker.uncontradicted.Add(key, struct{}{})
 			}
 		}
 	})
