@@ -84,7 +84,7 @@ func (h *harness) attachDeployment(directory string) *harness {
 	return &harness{Devnet: network, t: h.t, ctx: h.ctx}
 }
 
-// The steps are those of "Recover from a wrong root" in docs/concepts/bridge.md.
+// The steps are those of docs/runbooks/wrong-root.md, for a bridge.
 func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testing.T) {
 	options := newQuickOptions()
 	options.Bridge.WaitForClaims = true

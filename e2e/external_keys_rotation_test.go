@@ -20,7 +20,7 @@ import (
 
 var missingKeyName = regexp.MustCompile(`add --external-key ([\w-]+)=URL`)
 
-// The steps are those of "Rotate a key" in docs/runbooks/keys.md. oldKMS has the keys that the test replaces.
+// The steps are those of docs/runbooks/keys.md. oldKMS has the keys that the test replaces.
 func TestExternalKeyOfEachRoleIsRotated(t *testing.T) {
 	gethBinary := l1test.GetGethBinary(t)
 	oldKMS, kms := keystest.StartKMS(t), keystest.StartKMS(t)

@@ -9,7 +9,7 @@ import (
 	"arbiter/protocol"
 )
 
-// The steps are those of "The sequencer key is stolen" in docs/runbooks/governance.md. No process restarts.
+// The steps are those of docs/runbooks/stolen-keys.md, for the sequencer key. No process restarts.
 func TestDrillStolenSequencerKeySealsFalseInputs(t *testing.T) {
 	d := drill{startHarness(t, newQuickOptions(), deployment.Services...)}
 	stolen := d.loadKey(deployment.Rollup)

@@ -15,7 +15,7 @@ import (
 	"arbiter/protocol"
 )
 
-// The steps are those of docs/concepts/l1.md.
+// The steps are those of docs/runbooks/l1.md.
 func TestL1DeploymentFromInit(t *testing.T) {
 	binary := devnettest.GetBinary(t)
 	chain := l1test.StartChain(t)

@@ -85,7 +85,7 @@ func TestOpStackDevnetPaysEtherAndATokenWithoutASecondStep(t *testing.T) {
 	stop()
 }
 
-// The steps are those of "Run a finalizer" in docs/concepts/l1.md.
+// The steps are those of "Run a finalizer" in docs/runbooks/l1.md.
 func TestAddedFinalizerPaysWithAnExternalKeyThroughASignerOutageAndACrash(t *testing.T) {
 	gethBinary, kms := l1test.GetGethBinary(t), keystest.StartKMS(t) // KMS sets variables, so the test is not parallel.
 	options := newQuickOptions()

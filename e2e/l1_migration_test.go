@@ -27,7 +27,7 @@ import (
 	"arbiter/protocol"
 )
 
-// The steps are those of "Follow an upgrade of the portal" in docs/runbooks/op-stack.md. No service is restarted.
+// The steps are those of docs/runbooks/portal-upgrades.md. No service is restarted.
 func TestL1PaysWithdrawalsThroughALockboxChangeAndAFactoryMigration(t *testing.T) {
 	h := startSingleReplicaL1Harness(t, deployment.Rollup, deployment.Proposer, deployment.Relayer)
 	monitorProcess := h.GetProcesses(deployment.Monitor)[0]
@@ -107,8 +107,8 @@ func TestL1PaysWithdrawalsThroughALockboxChangeAndAFactoryMigration(t *testing.T
 	h.waitUntilPortalIsPaused()
 }
 
-// The steps are those of "Detach for an upgrade" in docs/runbooks/op-stack.md. The detached portal also stands for a
-// trial's.
+// The steps are those of "Detach for an upgrade" in docs/runbooks/portal-upgrades.md. The detached portal also
+// stands for a trial's.
 func TestL1ComparesStockGamesWhileDetachedAndPaysAfterReattaching(t *testing.T) {
 	h := startSingleReplicaL1Harness(t, deployment.Rollup, deployment.Proposer, deployment.Relayer)
 	target := protocol.Address{0xaa}
@@ -227,7 +227,7 @@ func (h *l1Harness) requirePortalProblem(kind protocol.L1ProblemKind) {
 	drill{h.harness}.waitForAlert(monitor.AlertPortalChanged)
 }
 
-// The steps are those of "Leave for good" in docs/runbooks/op-stack.md.
+// The steps are those of "Leave for good" in docs/runbooks/portal-upgrades.md.
 func TestChainLeavesForGoodAndTheAgentsGetTheirBondsBack(t *testing.T) {
 	h := startSingleReplicaL1Harness(t, deployment.Rollup, deployment.Proposer, deployment.Relayer)
 	wallet := h.newOwnerWallet()

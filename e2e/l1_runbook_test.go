@@ -44,7 +44,7 @@ func (h *l1Harness) startOneWeiWithdrawal(target protocol.Address) protocol.Hash
 	return runClientCommand[withdrawal.Status](h.harness, start...).Hash
 }
 
-// The steps are those of "Restore a cluster" in docs/concepts/l1.md.
+// The steps are those of "Restore with a vault" in docs/runbooks/restore.md.
 func TestL1RestoreOfABackupThatLacksRootsOnL1(t *testing.T) {
 	services := []deployment.Service{deployment.Node, deployment.Rollup, deployment.Proposer, deployment.Relayer}
 	h := startL1Harness(t, newQuickOptions(), deployment.Node)
@@ -101,7 +101,7 @@ func TestL1RestoreOfABackupThatLacksRootsOnL1(t *testing.T) {
 	require.False(t, runClientCommand[struct{ Paused bool }](h.harness, "l1", "status").Paused)
 }
 
-// The steps are those of "Recover from a wrong root" in docs/concepts/l1.md. The signers' keys can create a game that
+// The steps are those of docs/runbooks/wrong-root.md, for a portal. The signers' keys can create a game that
 // no replica knows, so the arbiter's own roots stay correct.
 func TestL1WrongRootPausesThePortalAndASuccessorPaysTheWithdrawals(t *testing.T) {
 	options := newQuickOptions()

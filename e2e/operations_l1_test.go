@@ -18,7 +18,7 @@ import (
 	"arbiter/protocol"
 )
 
-// installL1Deployment follows "Deploy" in docs/concepts/l1.md.
+// installL1Deployment follows "Deploy with an L1" in docs/runbooks/l1.md.
 func installL1Deployment(t *testing.T) (*operator, *l1.Contracts) {
 	gethBinary := l1test.GetGethBinary(t)
 	o, initCommand := newOperator(t)

@@ -29,7 +29,7 @@ import (
 	"arbiter/protocol"
 )
 
-// operator follows docs/runbooks/operations.md, with a loopback address for each host. Its harness reflects the current
+// operator follows docs/runbooks/set-up.md, with a loopback address for each host. Its harness reflects the current
 // manifest.
 type operator struct {
 	harness

@@ -12,7 +12,7 @@ import (
 	"arbiter/protocol"
 )
 
-// consumeOutbox is the payer of docs/concepts/bridge.md, after the loss of its cursor. payments stands for a payment
+// consumeOutbox is the payer of docs/runbooks/payer.md, after the loss of its cursor. payments stands for a payment
 // system that takes an idempotency key.
 func (h *harness) consumeOutbox(payments map[protocol.Hash]protocol.Amount) {
 	accepted := []protocol.Root{{ClaimID: h.Domain.GenesisHash}}

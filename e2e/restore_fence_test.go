@@ -39,7 +39,7 @@ func TestReplacedClusterCannotStartAgain(t *testing.T) {
 	require.NoError(t, h.Start(h.ctx, deployment.Node))
 }
 
-// The steps are those of "Old replicas" in docs/runbooks/backup.md.
+// The steps are those of "Restore with new keys" in docs/runbooks/restore.md.
 func TestRestoreOnNewHostsNeedsNewSigners(t *testing.T) {
 	o := installDeployment(t)
 	nodes := o.GetInstances(deployment.Node)

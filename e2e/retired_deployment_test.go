@@ -10,7 +10,7 @@ import (
 	"arbiter/internal/platform/config"
 )
 
-// The steps are those that free the bonds in "Recover from a wrong root" in docs/concepts/bridge.md.
+// The steps are those of "Free the old bonds" in docs/runbooks/wrong-root.md.
 func TestRetiredDeploymentFreesTheBondsOfAnUnprovableDispute(t *testing.T) {
 	options := newQuickOptions()
 	options.Genesis.Window = config.Duration(time.Hour)

@@ -78,7 +78,7 @@ func (u *upgrader) attachContracts(chain *devnet.L1Chain, funder *protocol.Signe
 
 const ownerFlags = " --network . --keystore admin/l1-owner.json"
 
-// deployToL1 follows docs/concepts/l1.md with oldBinary, and also bonds the attackers.
+// deployToL1 follows docs/runbooks/l1.md with oldBinary, and also bonds the attackers.
 func (u *upgrader) deployToL1(node geth.Node, attackers []*protocol.Signer) *l1Harness {
 	funder := protocol.GenerateSigner()
 	chain := u.startL1Chain(node, funder)

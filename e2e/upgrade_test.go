@@ -45,7 +45,7 @@ func TestServicesOfThePreviousVersionWorkUnderTheLatestRules(t *testing.T) {
 	u.runOldCommand("audit --network . --strict")
 }
 
-// This follows "Upgrade" in docs/runbooks/operations.md.
+// This follows docs/runbooks/upgrade.md.
 func TestRollingUpgrade(t *testing.T) {
 	u := newSerialUpgrader(t)
 	u.createDeployment("")

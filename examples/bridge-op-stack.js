@@ -1,5 +1,5 @@
 // Usage: node bridge-op-stack.js DEVNET_DIR [--wait]
-// Deposits and withdraws ETH and an ERC-20 token on a devnet that was started with --chain op-geth (docs/runbooks/op-stack.md).
+// Deposits and withdraws ETH and an ERC-20 token on a devnet that was started with --chain op-geth (docs/concepts/op-stack.md).
 // It uses only viem's stock actions and the OP Stack's standard contracts, and never calls the arbiter.
 // With --wait, it leaves the proofs and the payments to the devnet's finalizer.
 

@@ -5,7 +5,7 @@ import "slices"
 // L1ProblemKind is a way in which roots do not reach the portal, or the portal does not pay.
 type L1ProblemKind string
 
-// The kinds of problems. docs/concepts/l1.md gives the response to each.
+// The kinds of problems. docs/runbooks/l1.md gives the response to each.
 const (
 	// L1Unavailable means that the observer's L1 node fails or lags, so that other problems are unknown.
 	L1Unavailable L1ProblemKind = "l1_unavailable"

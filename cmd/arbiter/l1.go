@@ -28,7 +28,7 @@ func newL1Command() *cli.Command {
 	return &cli.Command{
 		Name:        "l1",
 		Usage:       "deploy and use the L1 contracts: the bond vault, the root relay and the portal",
-		Description: "docs/concepts/l1.md describes the contracts and each procedure.",
+		Description: "docs/runbooks/l1.md has the procedures.",
 		Commands: []*cli.Command{
 			newL1StatusCommand(), newL1DepositCommand(), newL1ClaimCommand(), newL1FinalizeCommand(),
 			newL1DeployCommand(), newL1PauseCommand(), newL1UnpauseCommand(), newL1DeputyCommand(),

@@ -24,7 +24,7 @@ func newRestoreCommand() *cli.Command {
 	return &cli.Command{
 		Name:        "restore",
 		Usage:       "create the data directories of a new cluster after the loss of a majority",
-		Description: "First stop every old replica for good, then the bridges. See docs/runbooks/backup.md.",
+		Description: "First stop every old replica for good, then the bridges. See docs/runbooks/restore.md.",
 		Flags: []cli.Flag{
 			&cli.StringFlag{Name: "genesis", Usage: "genesis `FILE`", Required: true, TakesFile: true},
 			&cli.StringFlag{

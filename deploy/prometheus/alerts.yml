@@ -1,4 +1,4 @@
-# Alert rules for every arbiter service. docs/runbooks/monitoring.md says what to do about each.
+# Alert rules for every arbiter service. docs/runbooks/alerts.md says what to do about each.
 # keep_firing_for covers the restart of a monitor, during which its series are absent.
 groups:
   - name: arbiter-settlement

@@ -1,5 +1,5 @@
 // Payer prints each withdrawal of a deployment once it may be paid. See "Write your own payer" in
-// docs/concepts/bridge.md.
+// docs/runbooks/payer.md.
 //
 // Usage: payer HOLD GENESIS_HASH URL,URL,... SIGNER,SIGNER,...
 package main

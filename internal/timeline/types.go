@@ -57,7 +57,7 @@ type Phase struct {
 // CauseKind is a reason for a delay.
 type CauseKind string
 
-// The causes. docs/runbooks/timeline.md defines each.
+// The causes. docs/reference/timeline.md defines each.
 const (
 	// CauseNone is the cause of an epoch that is not late.
 	CauseNone CauseKind = "none"

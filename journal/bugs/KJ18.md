@@ -12,4 +12,4 @@ epoch with a snapshot. Pruning alone doesn't cause it, because a reference node 
 membership join two forks on L1, which pays twice. The missing evidence is an execution of the epoch.
 
 **Way out.** An empty node without `sequencer.signers` installs no snapshot, and executes every block from the group's log. The
-[manual](../../docs/concepts/rollup.md#replace-or-add-a-node) now has that step. The nodes don't take it by themselves.
+[manual](../../docs/runbooks/rollup-nodes.md#add-or-replace-a-node) now has that step. The nodes don't take it by themselves.

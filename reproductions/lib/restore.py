@@ -30,7 +30,7 @@ def run_reproduction(run_case):
 
 
 class RestoreMixin:
-    """The steps of docs/runbooks/backup.md on a deployment of one host."""
+    """The steps of docs/runbooks/restore.md on a deployment of one host."""
 
     node_settings = {"election_timeout": "1s"}
     restore_count = 0

@@ -147,7 +147,7 @@ func (d *Deployment) selectUpdated(instances []*Instance, change *Change) []*Ins
 	})
 }
 
-// newInstallStep calls the shell function of docs/runbooks/operations.md, which a deployment on one machine does not
+// newInstallStep calls the shell function of docs/runbooks/set-up.md, which a deployment on one machine does not
 // need.
 func newInstallStep(title string, instances []*Instance) Step {
 	step := Step{Title: title}
