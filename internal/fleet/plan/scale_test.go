@@ -179,26 +179,55 @@ func TestTasksGoWhereTheirDataIs(t *testing.T) {
 	}
 }
 
-// Each stripe has two holders, and a task takes time to load its segment, as at full size.
-func TestBacklogWithFewHoldersWastesLittle(t *testing.T) {
-	t.Parallel()
-	s := newFleet(t, 16, 7)
+// placeStripes gives each keyless worker one stripe of each epoch, and makes a task take time to load its segment, as
+// at full size.
+func (s *simulation) placeStripes(epochCount protocol.Uint64) {
 	s.LoadTime = 300 * ms
-	for _, w := range s.Workers[:6] {
-		w.Speed = 0.88
-	}
-	for epoch := range protocol.Uint64(8) {
-		for index, position := range rand.New(rand.NewPCG(uint64(epoch), 1)).Perm(16) {
-			holdings, stripe := &s.listKeylessWorkers()[position].Holdings, protocol.Uint64(index%8)
+	workers := s.listKeylessWorkers()
+	for epoch := range epochCount {
+		for index, position := range rand.New(rand.NewPCG(uint64(epoch), 1)).Perm(len(workers)) {
+			holdings, stripe := &workers[position].Holdings, protocol.Uint64(index%8)
 			holdings.IsPartial = true
 			holdings.Ranges = append(holdings.Ranges,
 				fleet.SegmentRange{Epoch: epoch + 1, Start: stripe * 60 / 8, End: (stripe + 1) * 60 / 8})
 		}
 	}
 	s.AdvanceTo(2 * time.Second)
+}
+
+// Each stripe has two holders.
+func TestBacklogWithFewHoldersWastesLittle(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 16, 7)
+	for _, w := range s.Workers[:6] {
+		w.Speed = 0.88
+	}
+	s.placeStripes(8)
 	jobs := s.submitBacklog(8, 60, fleet.ClassRequired)
 	s.requireDelay(88*time.Second, jobs...) // The work takes 75.0 s.
 	assert.LessOrEqual(t, s.getTotalCPUTime(), time.Duration(len(jobs))*proofCost*104/100)
+}
+
+// The machines' speeds differ and keep changing, as those of VMs do, so that many leaves are always a little late.
+func TestVaryingSpeedsCauseFewCopies(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s, random := newFleet(t, 123, 8), rand.New(rand.NewPCG(seed, 9))
+		s.placeStripes(8)
+		meanSpeeds := make([]float64, len(s.Workers))
+		for index := range meanSpeeds {
+			meanSpeeds[index] = 1 - 0.3*random.Float64()*random.Float64()
+		}
+		jobs := s.submitBacklog(8, 60, fleet.ClassRequired)
+		for len(s.finishTimes) < len(jobs) {
+			require.Less(t, s.Now, 18*time.Second) // The jobs began after 2 s.
+			for index, w := range s.Workers {
+				w.Speed = min(1, meanSpeeds[index]*(0.82+0.3*random.Float64()))
+			}
+			s.AdvanceTo(s.Now + 500*ms)
+		}
+		assert.LessOrEqual(t, s.getTotalCPUTime(), time.Duration(len(jobs))*proofCost*106/100, "seed %d", seed)
+	}
 }
 
 // The jobs of one epoch arrive first, and are split finely. Older and later ones follow while those leaves run.

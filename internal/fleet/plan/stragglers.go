@@ -9,12 +9,10 @@ import (
 	"arbiter/internal/fleet"
 )
 
-// shortenTail splits the long leaves of the first group, or else those of its class. It reports whether it did.
+// shortenTail splits the long leaves of the fallback, of the first group, or else of its class. It reports whether it
+// did.
 func (r *round) shortenTail() bool {
 	if j := r.fallback.job; j != nil && r.splitLongLeaves([]*Job{j}, true) {
-		return true
-	}
-	if r.copyLastStragglers(getFirstGroup(r.jobs)) {
 		return true
 	}
 	reservedCount := r.reservedCount
@@ -24,37 +22,6 @@ func (r *round) shortenTail() bool {
 	}
 	r.reservedCount = reservedCount
 	return r.countFreeSlots() > 0 && r.splitLongLeaves(getFirstClass(r.jobs), false)
-}
-
-// copyLastStragglers queues the blocks of each straggler that would outlast its group even with that further work. In a
-// saturated fleet, slots become idle too late for splitLongLeaves. It reports whether there was one.
-func (r *round) copyLastStragglers(group []*Job) (hasCopied bool) {
-	var stragglers []*run
-	var work, longest time.Duration
-	for _, j := range group {
-		work += r.getUnassignedWork(j)
-		for _, leaf := range j.proof.runs {
-			switch {
-			case leaf.Kind != fleet.KindLeaf || j.proof.getLeadingJob() != j || !r.isActive(j, leaf):
-			case r.isStraggler(leaf):
-				stragglers, work = append(stragglers, leaf), work+leaf.cost
-			default:
-				longest = max(longest, r.getRemainingTime(leaf))
-			}
-		}
-	}
-	if len(stragglers) == 0 || longest == 0 || group[0].IsBeforeSeal {
-		return false
-	}
-	const joinCount = 4
-	endTime := max(longest, r.getHorizon(group[0], work, scopeGroup)) + joinCount*r.model.Join() + fleet.ReportInterval
-	for _, leaf := range stragglers {
-		if r.getRemainingTime(leaf) > endTime {
-			r.markLate(leaf)
-			hasCopied = true
-		}
-	}
-	return hasCopied
 }
 
 // splitLongLeaves gives up the longest leaves of jobs if the idle slots would redo them in much less time than they
@@ -127,10 +94,10 @@ func (r *round) listLongLeaves(jobs []*Job) (leaves []*run, longest time.Duratio
 	return slices.DeleteFunc(leaves, func(leaf *run) bool { return r.getRemainingTime(leaf) <= longest/2 }), longest
 }
 
-// isStraggler reports whether a task has been slower than planned for some time. It is copied and not cancelled,
-// because it may recover.
+// isStraggler reports whether a task has been slower than planned for some time, by more than the speeds of healthy
+// machines vary. It is copied and not cancelled, because it may recover.
 func (r *round) isStraggler(leaf *run) bool {
-	return leaf.hasLagged() && leaf.speed < r.typicalSpeed*0.95
+	return leaf.hasLagged() && leaf.speed < r.typicalSpeed*fullSpeed
 }
 
 // getLoss returns what giving up a leaf takes from its proof's budget. A fault takes nothing, and neither does work
