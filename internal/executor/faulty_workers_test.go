@@ -88,20 +88,28 @@ func (l countingLink) Send(report fleet.Report) error {
 	return l.link.Send(report)
 }
 
-// startWorker connects an honest worker without a key to all executors.
-func (s *simulation) startWorker(slotCount int) (records *tasklog.Log, reportCounts []atomic.Int32) {
-	records, reportCounts = tasklog.New(), make([]atomic.Int32, len(s.executors))
-	w := worker.New(worker.Options{
+func (*simulation) newWorker(slotCount int, records *tasklog.Log) *worker.Worker {
+	return worker.New(worker.Options{
 		Genesis: &simulatedGenesis, System: new(sleepingSystem), SlotCount: slotCount, Records: records,
 		Logger: slog.New(slog.DiscardHandler),
 	})
+}
+
+func (s *simulation) connectWorker(e *simulatedExecutor, w *worker.Worker, reportCount *atomic.Int32) {
+	l, err := e.addKeylessWorker(e.ctx, "honest", "address")
+	require.NoError(s.t, err)
+	go func() { _ = w.Serve(e.ctx, countingLink{l, reportCount}, false) }()
+	synctest.Wait()
+}
+
+// startWorker connects an honest worker without a key to all executors.
+func (s *simulation) startWorker(slotCount int) (records *tasklog.Log, reportCounts []atomic.Int32) {
+	records, reportCounts = tasklog.New(), make([]atomic.Int32, len(s.executors))
+	w := s.newWorker(slotCount, records)
 	context.AfterFunc(s.executors[len(s.executors)-1].ctx, w.Close)
 	for index, e := range s.executors {
-		l, err := e.addKeylessWorker(e.ctx, "honest", "address")
-		require.NoError(s.t, err)
-		go func() { _ = w.Serve(e.ctx, countingLink{l, &reportCounts[index]}, false) }()
+		s.connectWorker(e, w, &reportCounts[index])
 	}
-	synctest.Wait()
 	return records, reportCounts
 }
 
@@ -132,6 +140,34 @@ func TestDisplacedResultsAreRecalledFromTheirWorkers(t *testing.T) {
 		s.start = time.Now()
 		require.Less(t, s.prove(ownCall, 0), fleet.ReportInterval)
 	})
+}
+
+// The worker's first report to the restarted executor has only results of the second epoch.
+func TestRestartedExecutorRecallsTheResultsThatAWorkerHasWithheld(t *testing.T) {
+	for _, isQueuedFirst := range []bool{false, true} {
+		simulateExecutors(t, []int{0}, func(s *simulation) {
+			w := s.newWorker(60, tasklog.New())
+			defer w.Close()
+			s.connectWorker(s.simulatedExecutor, w, new(atomic.Int32))
+			s.prove(ownCall, 0)
+			for segment := range protocol.Uint64(4) {
+				job := newSimulatedJob(segment)
+				job.Epoch = 2
+				s.waitForProof(s.queue, s.openCall(ownCall, job))
+			}
+			s.kill()
+			s.simulatedExecutor, s.start = s.addExecutor(0), time.Now()
+			defer s.kill()
+			if !isQueuedFirst {
+				s.connectWorker(s.simulatedExecutor, w, new(atomic.Int32))
+			}
+			c := s.openCall(ownCall, newSimulatedJob(0))
+			if isQueuedFirst {
+				s.connectWorker(s.simulatedExecutor, w, new(atomic.Int32))
+			}
+			require.Less(t, s.waitForProof(s.queue, c), fleet.ReportInterval)
+		})
+	}
 }
 
 func TestPlannerThatStandsByGetsFewReportsAndContinuesTheJobs(t *testing.T) {

@@ -48,6 +48,9 @@ type Report struct {
 	Holdings Holdings
 	// IsStandby means that the worker reports few changes, until the planner's next order.
 	IsStandby bool
+	// WithheldEpoch is the latest epoch of the results that the worker had when it connected, and sends only after an
+	// Order.Recall. It is 0 if there is none.
+	WithheldEpoch protocol.Uint64
 }
 
 // Status describes a running task.

@@ -528,6 +528,7 @@ type Report struct {
 	Results       []*Result              `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
 	Holdings      *Holdings              `protobuf:"bytes,5,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	IsStandby     bool                   `protobuf:"varint,6,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	WithheldEpoch uint64                 `protobuf:"varint,7,opt,name=withheld_epoch,json=withheldEpoch,proto3" json:"withheld_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +603,13 @@ func (x *Report) GetIsStandby() bool {
 		return x.IsStandby
 	}
 	return false
+}
+
+func (x *Report) GetWithheldEpoch() uint64 {
+	if x != nil {
+		return x.WithheldEpoch
+	}
+	return 0
 }
 
 type Holdings struct {
@@ -948,7 +956,7 @@ const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"EpochRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x83\x02\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xaa\x02\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x01 \x01(\rR\tslotCount\x12\x1f\n" +
@@ -958,7 +966,8 @@ const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"\aresults\x18\x04 \x03(\v2\x18.arbiter.fleet.v1.ResultR\aresults\x126\n" +
 	"\bholdings\x18\x05 \x01(\v2\x1a.arbiter.fleet.v1.HoldingsR\bholdings\x12\x1d\n" +
 	"\n" +
-	"is_standby\x18\x06 \x01(\bR\tisStandby\"\x82\x01\n" +
+	"is_standby\x18\x06 \x01(\bR\tisStandby\x12%\n" +
+	"\x0ewithheld_epoch\x18\a \x01(\x04R\rwithheldEpoch\"\x82\x01\n" +
 	"\bHoldings\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x01 \x01(\bR\tisPartial\x126\n" +

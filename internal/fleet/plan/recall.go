@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"arbiter/internal/fleet"
@@ -11,10 +12,11 @@ import (
 // recallInterval is the shortest time between two recalls of results from all workers.
 const recallInterval = time.Second
 
-// recall recovers the results that the planner had no room for. Guests and faulty workers can fill any cache of its
-// own, but not the one in which each worker retains what it has computed for the deployment.
+// recall recovers the results that the planner had no room for, or that a worker had before it connected. Guests and
+// faulty workers can fill any cache of the planner, but not the one in which each worker retains what it has computed
+// for the deployment.
 type recall struct {
-	// droppedEpoch is the latest of any result that the planner has dropped.
+	// droppedEpoch is the latest of any result that the planner has dropped, or a worker has withheld.
 	droppedEpoch protocol.Uint64
 	// epochs has the jobs that may lack a result, and have got their trace since sendTime.
 	epochs   fleet.EpochRange
@@ -26,10 +28,22 @@ func (r *recall) recordDrop(f *proof) { r.droppedEpoch = max(r.droppedEpoch, f.k
 // requestResults follows a job's first trace, from which on it uses a result without retaining it.
 func (r *recall) requestResults(j *Job) {
 	if j.Epoch <= r.droppedEpoch && j.Rank.Class != fleet.ClassGuest {
-		r.epochs = fleet.EpochRange{
-			First: min(cmp.Or(r.epochs.First, j.Epoch), j.Epoch), Last: max(r.epochs.Last, j.Epoch),
+		r.epochs = includeEpoch(r.epochs, j.Epoch)
+	}
+}
+
+func includeEpoch(epochs fleet.EpochRange, epoch protocol.Uint64) fleet.EpochRange {
+	return fleet.EpochRange{First: min(cmp.Or(epochs.First, epoch), epoch), Last: max(epochs.Last, epoch)}
+}
+
+// getQueuedEpochs returns the range of the deployment's jobs.
+func (p *Planner) getQueuedEpochs() (epochs fleet.EpochRange) {
+	for _, j := range p.jobs {
+		if j.Rank.Class != fleet.ClassGuest {
+			epochs = includeEpoch(epochs, j.Epoch)
 		}
 	}
+	return epochs
 }
 
 // orderRecalls also ends the standby of the workers while there are jobs. Until a busy one answers, its slots are not
@@ -39,6 +53,7 @@ func (p *Planner) orderRecalls() {
 	if r := &p.recall; r.epochs != epochs && p.now.Sub(r.sendTime) >= recallInterval {
 		epochs, r.epochs, r.sendTime = r.epochs, epochs, p.now
 	}
+	getQueuedEpochs := sync.OnceValue(p.getQueuedEpochs)
 	for _, w := range p.workers {
 		isWoken := w.isStandby && len(p.jobs) > 0 && !w.isSilent(p.now)
 		if isWoken {
@@ -47,8 +62,12 @@ func (p *Planner) orderRecalls() {
 				r.progressTime = p.now
 			}
 		}
-		if isWoken || epochs.Last > 0 {
-			p.sendOrder(w, fleet.Order{Recall: &epochs})
+		recalled := epochs
+		if w.needsRecall {
+			recalled, w.needsRecall = getQueuedEpochs(), false
+		}
+		if isWoken || recalled.Last > 0 {
+			p.sendOrder(w, fleet.Order{Recall: new(recalled)})
 		}
 	}
 }

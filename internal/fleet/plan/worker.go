@@ -31,6 +31,8 @@ type Worker struct {
 	reportCount, orderCount uint64
 	// isStandby is that of the last report. isOutdated is set from the end of a busy worker's standby until its answer.
 	isStandby, isOutdated bool
+	// needsRecall is set from a first report with fleet.Report.WithheldEpoch until the next plan.
+	needsRecall bool
 	// cancelNumbers maps a cancelled task to the number of that order, until a report reflects it.
 	cancelNumbers  map[fleet.TaskID]uint64
 	penalty        time.Duration
@@ -131,6 +133,9 @@ func (p *Planner) ObserveReport(now time.Time, w *Worker, report fleet.Report) (
 	w.isStandby, w.isOutdated = report.IsStandby && report.OrderCount == w.orderCount, false
 	p.setSlotCount(w, report.SlotCount)
 	w.holdings, w.reportTime = report.Holdings, now
+	if w.reportCount == 0 && report.WithheldEpoch > 0 {
+		p.recall.droppedEpoch, w.needsRecall = max(p.recall.droppedEpoch, report.WithheldEpoch), true
+	}
 	w.reportCount++
 	maps.DeleteFunc(w.cancelNumbers, func(_ fleet.TaskID, number uint64) bool { return number <= report.OrderCount })
 	for _, status := range report.Tasks {

@@ -175,6 +175,7 @@ func DecodeReport(genesis *protocol.Genesis, message *fleetpb.Report) (fleet.Rep
 	d := decoder{genesis: genesis}
 	report := fleet.Report{
 		SlotCount: int(message.GetSlotCount()), OrderCount: message.GetOrderCount(), IsStandby: message.GetIsStandby(),
+		WithheldEpoch: protocol.Uint64(message.GetWithheldEpoch()),
 	}
 	d.require(report.SlotCount <= MaxSlotCount && len(message.GetTasks()) <= report.SlotCount,
 		"the report has %d tasks in %d slots, limit %d", len(message.GetTasks()), report.SlotCount, MaxSlotCount)

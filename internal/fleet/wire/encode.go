@@ -60,7 +60,7 @@ func EncodeOrder(order fleet.Order) *fleetpb.Order {
 func EncodeReport(report fleet.Report) *fleetpb.Report {
 	message := &fleetpb.Report{
 		SlotCount: uint32(report.SlotCount), OrderCount: report.OrderCount, Holdings: encodeHoldings(report.Holdings),
-		IsStandby: report.IsStandby,
+		IsStandby: report.IsStandby, WithheldEpoch: uint64(report.WithheldEpoch),
 	}
 	for _, task := range report.Tasks {
 		message.Tasks = append(message.Tasks, &fleetpb.Status{

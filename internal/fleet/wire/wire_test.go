@@ -28,7 +28,7 @@ var (
 		Inputs: []fleet.Part{newPart(2, 5), newPart(5, 9)},
 	}}
 	report = fleet.Report{
-		SlotCount: 2, OrderCount: 7, IsStandby: true,
+		SlotCount: 2, OrderCount: 7, IsStandby: true, WithheldEpoch: 3,
 		Tasks: []fleet.Status{{
 			TaskID: joinID, Rank: rank, IsOwn: true, IsCancellable: true,
 			Progress: fleet.Progress{Work: 1, CPUTime: time.Second, ExecutedEnd: 3},

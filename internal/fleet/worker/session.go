@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"arbiter/internal/fleet"
+	"arbiter/protocol"
 )
 
 // Link is a connection to one planner. Both of its methods return once the context of Serve ends.
@@ -31,6 +32,7 @@ type session struct {
 	// results are the new ones that no report has carried yet, and replayed the retained ones. The new ones go first,
 	// because a planner takes a task as lost if a report has neither it nor its result.
 	results, replayed []fleet.Result
+	withheldEpoch     protocol.Uint64
 }
 
 func (s *session) notify() {
@@ -58,7 +60,12 @@ func splitResults(results []fleet.Result, maxCount int) (first, rest []fleet.Res
 func (w *Worker) Serve(ctx context.Context, link Link, isLocal bool) error {
 	s := &session{isLocal: isLocal, changed: make(chan struct{}, 1)}
 	w.mutex.Lock()
-	s.replayed = slices.Clone(w.retained)
+	// A thousand workers connect to a restarted executor at once, so each sends only one report's results unasked.
+	withheldCount := max(0, len(w.retained)-fleet.MaxReportedResults)
+	s.replayed = slices.Clone(w.retained[withheldCount:])
+	for _, result := range w.retained[:withheldCount] {
+		s.withheldEpoch = max(s.withheldEpoch, result.Job.Epoch)
+	}
 	w.sessions = append(w.sessions, s)
 	w.mutex.Unlock()
 	defer w.closeSession(s)
@@ -119,7 +126,7 @@ func (w *Worker) closeSession(s *session) {
 }
 
 func (w *Worker) takeReport(s *session) fleet.Report {
-	report := fleet.Report{SlotCount: w.options.SlotCount}
+	report := fleet.Report{SlotCount: w.options.SlotCount, WithheldEpoch: s.withheldEpoch}
 	if w.options.Data != nil {
 		report.Holdings = w.options.Data.GetHoldings()
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/fleet"
-	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
@@ -53,7 +52,7 @@ func (l *countingLink) Receive() (fleet.Order, error) {
 	return fleet.Order{}, context.Canceled
 }
 
-// Known issue result-replay. An executor reads about 200,000 results a second from all workers together.
+// An executor reads about 200,000 results a second from all workers together.
 func TestNewPlannerGetsFewResultsThatItHasNotRequested(t *testing.T) {
 	var resultCount int
 	clocktest.RunTest(t, func(t *testing.T) {
@@ -63,5 +62,5 @@ func TestNewPlannerGetsFewResultsThatItHasNotRequested(t *testing.T) {
 		synctest.Wait()
 		resultCount = link.resultCount
 	})
-	knownissue.ExpectFailure(t, resultCount > 8*fleet.MaxReportedResults, "a worker sends all its results at once")
+	require.Equal(t, fleet.MaxReportedResults, resultCount)
 }

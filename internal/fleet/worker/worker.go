@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// retainedResultCount limits the results that a planner gets when it connects.
+	// retainedResultCount limits the results that a planner can recall.
 	retainedResultCount = 1 << 14
 	// standbyTimeout is the time after its last order until which a planner counts as active.
 	standbyTimeout = time.Minute
