@@ -126,7 +126,9 @@ func readConfirmedPage[R PayerReplica, T any](
 		if err != nil {
 			return replicaPage[T]{}, err
 		}
-		isVote := max(summary.RuleVersion, r.Domain.RuleVersion) < protocol.RuleVersion5
+		// A certified page of releases must be a packed one, because the statement covers only that encoding.
+		summary.RuleVersion = max(summary.RuleVersion, r.Domain.RuleVersion)
+		isVote := summary.RuleVersion < protocol.RuleVersion5
 		if !isVote {
 			err = sleepFor(ctx, time.Duration(index)*certificateHedgeDelay)
 		}

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/platform/clocktest"
@@ -131,7 +132,17 @@ func (o *fakeOutbox) GetReleases(
 func (o *fakeOutbox) GetPackedReleases(
 	ctx context.Context, from protocol.Uint64, limit int,
 ) (protocol.Page[protocol.ReleaseRecord], error) {
-	return o.GetReleases(ctx, from, limit)
+	page, _ := o.GetReleases(ctx, from, limit)
+	if len(page.Items) == 0 {
+		return page, nil
+	}
+	var packer protocol.ReleasePacker
+	for _, record := range page.Items {
+		packer.AppendRelease(record.Release)
+	}
+	releases, err := protocol.UnpackReleases(packer.GetEncoded(), limit)
+	page.Items = protocol.NumberReleases(page.Items[0].Number, releases)
+	return page, err
 }
 
 // testPayer records what a stream yields. It belongs to a synctest bubble.
@@ -262,6 +273,31 @@ func TestOneLyingReplicaNeitherHidesNorRepeatsAPayment(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A statement covers the packed encoding, which omits DeclaredHash and the nodes after the 65th. JSON has both.
+func TestReplicaThatReportsAnEarlierRuleVersionCannotExtendACertifiedProof(t *testing.T) {
+	const maxProofNodeCount = 65
+	honest := &fakeOutbox{ruleVersion: protocol.RuleVersion5}
+	liar := &fakeOutbox{ruleVersion: protocol.RuleVersion4, voters: honest}
+	for _, replica := range []*fakeOutbox{liar, honest} {
+		replica.resolveEpoch()
+		replica.listRelease(1, 0, func(r *protocol.Release) {
+			padding := make([]hexutil.Bytes, maxProofNodeCount-len(r.Proof.WithdrawalProof))
+			r.Proof.WithdrawalProof = append(r.Proof.WithdrawalProof, padding...)
+		})
+	}
+	require.NoError(t, VerifyRelease(honest.roots[0], honest.releases[0]), "the rules accept empty nodes as padding")
+	forged := liar.releases[0].Proof
+	forged.WithdrawalProof = append(forged.WithdrawalProof, hexutil.Bytes{1})
+	forged.Withdrawal.DeclaredHash = protocol.Hash{1}
+
+	reader := newTestReader(liar)
+	reader.Domain.RuleVersion = protocol.RuleVersion5
+	page, err := reader.GetReleases(t.Context(), 1, 1)
+	require.NoError(t, err)
+	require.NoError(t, VerifyRelease(honest.roots[0], page.Items[0].Release))
+	require.Zero(t, page.Items[0].Proof.Withdrawal.DeclaredHash)
 }
 
 func TestCertificateFromBeforeAPauseDoesNotEndIt(t *testing.T) {
