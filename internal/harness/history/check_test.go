@@ -172,8 +172,14 @@ func TestCheckReportsEachViolation(t *testing.T) {
 				Release: &protocol.Release{WithdrawalHash: hashName("false"), Epoch: 1},
 			})
 		}},
+		"claim precedes the end of the hold": {PromiseHold, func(f *fixture) {
+			setPaymentTimes(f, f.now+testHold/2, f.now+testHold)
+		}},
+		"credit precedes the end of the hold": {PromiseHold, func(f *fixture) {
+			setPaymentTimes(f, f.now+testHold, f.now+testHold/2)
+		}},
 		"batch precedes the end of the hold": {PromiseHold, func(f *fixture) {
-			f.Header.Hold = time.Hour
+			setPaymentTimes(f, f.now+testHold, f.now+testHold)
 			submission := &protocol.Submission{ReleaseBatch: &protocol.ReleaseBatch{
 				Releases: []protocol.Release{{Epoch: 1}},
 			}}
@@ -233,6 +239,7 @@ func TestCheckAcceptsCorrectHistories(t *testing.T) {
 			f.addRecord(Record{Receipt: &Receipt{Epoch: 1, PostRoot: f.model.resolved[1].checkpoints[0]}})
 			f.addRecord(Record{WorkerTasks: &WorkerTasks{WrongCount: 1}})
 		},
+		"payment follows the hold": func(f *fixture) { setPaymentTimes(f, f.now+testHold, f.now+testHold) },
 		"retry": func(f *fixture) {
 			f.addCall(f.results[0], methodSubmit).Params = f.findCall(methodSubmit).Params
 		},
@@ -259,6 +266,20 @@ func TestReportShowsTheSmallestMargin(t *testing.T) {
 	require.Equal(t, Margin{MarginMs: 30, LimitMs: 2000, StartMs: 60_000}, report.Margins[CheckResumption])
 	require.Positive(t, report.Margins[CheckProposal].MarginMs)
 	require.Positive(t, report.Margins[CheckDelivery].MarginMs)
+}
+
+const testHold = time.Hour
+
+// setPaymentTimes gives the bridges testHold, and dates the withdrawal's claim and the read of its balance.
+func setPaymentTimes(f *fixture, claimTime, readTime time.Duration) {
+	f.Header.Hold = testHold
+	for _, record := range f.Records {
+		if record.BridgeClaim != nil {
+			record.BridgeClaim.End = claimTime
+		} else if record.BridgeBalance != nil {
+			record.BridgeBalance.Time = readTime
+		}
+	}
 }
 
 func addReadsDuringFirstDeposit(f *fixture, totals ...uint64) {

@@ -6,7 +6,7 @@
 // The history is a file of JSON lines. A header has the format version and the genesis. The other lines are calls,
 // stream deliveries, fault periods, withdrawals and the rollup's own roots. check reads format versions 1 and 2.
 //
-// The checker replays the accepted submissions, in the order of their sequence, on its own model of all three rule
+// The checker replays the accepted submissions, in the order of their sequence, on its own model of all five rule
 // versions. The model was written from the protocol's description and wire types, and imports nothing from the state
 // machine. It passes the protocol's test vectors, and TestModelAgreesWithTheStateMachine compares the two on seeded
 // random logs. The model has no vault and no revoked TLS certificates. Queries of tournaments and epochs are recorded
@@ -31,7 +31,8 @@
 //     the model's, and name no honest agent as eliminated.
 //   - rollup_durability: At the end, every rollup node has each acknowledged withdrawal in the same block. An isolated
 //     sequencer acknowledged none.
-//   - hold: No batch of releases is sent before the hold has passed since any client first saw its root.
+//   - hold: No batch of releases is sent, no claim succeeds and no balance shows a withdrawal before the hold has passed
+//     since any client first saw its root.
 //   - released_once: At most one claim of a withdrawal succeeds, its target's balance never exceeds it, and at the end
 //     every bridge has paid it.
 //   - no_false_pause: Every pause is a guardian's.

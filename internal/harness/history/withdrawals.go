@@ -85,6 +85,7 @@ func (c *checker) checkWithdrawals() {
 		if trace.acknowledgement != nil {
 			c.checkInclusion(trace)
 			c.checkPayment(trace)
+			c.checkHold(trace)
 		} else if len(trace.releases) > 0 {
 			c.reportViolation(PromiseReleasedOnce, "no withdrawal was made for %s", formatJSON(trace.releases[0]))
 		}
@@ -135,5 +136,29 @@ func (c *checker) checkPayment(trace *withdrawalTrace) {
 		c.report.ReleasedWithdrawals++
 	} else {
 		c.reportViolation(PromiseCompleteHistory, "no final balance was read for %s", formatJSON(trace.acknowledgement))
+	}
+}
+
+// checkHold requires that no claim succeeds and no balance shows a payment before the hold has passed since any client
+// first saw the earliest root that contains the withdrawal.
+func (c *checker) checkHold(trace *withdrawalTrace) {
+	if c.header.Hold == 0 || len(trace.inclusions) == 0 {
+		return
+	}
+	epoch := c.domain.EpochOfBlock(trace.inclusions[0].Block)
+	root, isSeen := c.roots.items[epoch]
+	checkTime := func(paidAt time.Duration, record any) {
+		if !isSeen || paidAt < root.firstSeen+c.header.Hold {
+			c.reportViolation(PromiseHold, "%s shows a payment, but the root of epoch %d was first seen at %s",
+				formatJSON(record), epoch, root.firstSeen)
+		}
+	}
+	for _, claim := range trace.releases {
+		checkTime(claim.End, claim)
+	}
+	for _, read := range trace.balances {
+		if !read.Balance.IsZero() {
+			checkTime(read.Time, read)
+		}
 	}
 }
