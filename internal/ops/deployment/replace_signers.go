@@ -173,6 +173,7 @@ func (d *Deployment) newRestoreStep(restoreFlags string) Step {
 		title = "Copy each bridge's data directory to record-NAME, and create the replicas' data directories"
 		recordFlags = strings.Join(bridgeFlags, " ")
 	}
+	title += ". If the voters wrote an archive, pass its URL as --source, because it is newer than a backup"
 	return Step{Title: title, Commands: []string{fmt.Sprintf(
 		"arbiter restore --genesis %s --source arbiter.backup %s --output restored %s",
 		genesisName, recordFlags, restoreFlags)}}
