@@ -20,6 +20,13 @@ import (
 	"arbiter/protocol"
 )
 
+func TestStoredDeploymentOfArbiter4UpgradesAllAtOnce(t *testing.T) {
+	u := storedArbiter4.extract(t)
+	u.upgradeStoppedDeployment()
+	u.requireStoredDeploymentWorks()
+	u.runCommand("audit --network . --strict")
+}
+
 func TestStoredDeploymentOfArbiter3UpgradesAllAtOnce(t *testing.T) {
 	u := storedArbiter3.extract(t)
 	u.upgradeStoppedDeployment()

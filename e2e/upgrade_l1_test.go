@@ -12,6 +12,7 @@ import (
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
+	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/ops/devnet/geth"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
@@ -29,12 +30,40 @@ func TestRollingUpgradeWithL1DuringDisputes(t *testing.T) {
 	u.upgradeWorkstation()
 	for index, replica := range u.GetProcesses(deployment.Node) {
 		require.EqualValues(t, protocol.RuleVersion4, u.getSummary().RuleVersion)
-		u.runDuringDispute(h, attackers[index], func() { u.upgradeHost(replica.Host) })
+		u.upgradeHostDuringDispute(h, attackers[index], replica.Host, index == 2)
 	}
-	u.waitForLatestRules()
 	u.runDuringDispute(h, attackers[3], func() { u.runCommand("init --dir . --upgrade") })
 	u.requireL1Unharmed(h, load)
 	u.runCommand("audit --network . --strict")
+}
+
+// upgradeHostDuringDispute stops every prover first, because a proof would end the dispute within milliseconds.
+// With isLastHost, the rule version also rises during the dispute.
+func (u *upgrader) upgradeHostDuringDispute(h *l1Harness, attacker *protocol.Signer, host string, isLastHost bool) {
+	provers := u.GetProcesses(deployment.Prover)
+	for _, prover := range provers {
+		require.NoError(u.t, prover.Stop())
+	}
+	u.runDuringDispute(h, attacker, func() {
+		for _, process := range u.Processes {
+			if process.Host == host && process.Service == deployment.Prover {
+				require.NoError(u.t, u.staged.Install(process))
+				process.Command[0] = devnettest.GetBinary(u.t)
+			} else if process.Host == host {
+				u.upgradeProcess(process)
+			}
+		}
+		if isLastHost {
+			u.waitForLatestRules()
+		}
+		account, err := u.Client.GetAccount(u.ctx, attacker.Address())
+		require.NoError(u.t, err)
+		require.EqualValues(u.t, 1, account.PendingProposals)
+		for _, prover := range provers {
+			require.NoError(u.t, prover.Start())
+		}
+		u.waitUntilReady()
+	})
 }
 
 // runDuringDispute calls step once attacker has a wrong claim. It waits for the elimination, and for L1.
