@@ -41,9 +41,18 @@ func (h *harness) requireCauseOnPage(expected timeline.Timeline, clause string) 
 		requireNoAddress(page)
 		page.SaveScreenshot("epoch")
 		page.RunActions(chromedp.Navigate("about:blank"), chromedp.Navigate(h.getDashboardURL()+"/#delays"))
-		page.WaitForText("#details-body", fmt.Sprintf(`Epoch %d %s`, expected.Epoch, title))
+		page.WaitForScript(fmt.Sprintf(pageToEpochScript, expected.Epoch),
+			fmt.Sprintf(`Epoch %d %s`, expected.Epoch, title))
 	})
 }
+
+// pageToEpochScript returns the text of the list of delays, and opens its next page if this one lacks an epoch. Each
+// new epoch moves the earlier ones toward the later pages.
+const pageToEpochScript = `(() => {
+	const list = document.querySelector("#details-body"), text = list.innerText.replace(/\s+/g, " ");
+	if (!text.includes("Epoch %d ")) [...list.querySelectorAll("a")].find((link) => link.text === "Next")?.click();
+	return text;
+})()`
 
 func TestDashboardReportsADeadRollupAndPausedExecutors(t *testing.T) {
 	h := startHarness(t, newTimelineOptions(), timelineServices...)
