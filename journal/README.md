@@ -140,6 +140,7 @@ at the time of its writing. For today's behaviour, read the [manual](../docs/REA
 - [dashboard-queries](dashboard-queries.md): Drawing a claim tree that an attacker has flooded.
 - [dashboard-timeline](dashboard-timeline.md): Timelines, the fleet and stale data on the dashboard.
 - [manual](manual.md): What belongs in the manual, and how it is arranged.
+- [runbooks](runbooks.md): How the procedures of the runbooks were run, and the missing steps that this found.
 
 ## Testing
 
