@@ -36,5 +36,5 @@ One wrong guess was caught by a run: a first draft used `arbiter ledger deposits
 
 ## Lost facts
 
-A script listed each code span, flag and number of the old pages that the new pages and the changelog lack. It found 21, and each was an example or a placeholder that had been reworded.
-A script can't check reasons, so those were compared by reading.
+A script listed each code span, flag and number of the old pages that the new pages and the changelog lack. It found 20, and each was an example or a placeholder that had been reworded.
+A script can't check reasons, so each page was rewritten from the old one sentence by sentence. Nobody else has compared them.
