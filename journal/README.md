@@ -140,6 +140,7 @@ at the time of its writing. For today's behaviour, read the [manual](../docs/REA
 - [dashboard-queries](dashboard-queries.md): Drawing a claim tree that an attacker has flooded.
 - [dashboard-timeline](dashboard-timeline.md): Timelines, the fleet and stale data on the dashboard.
 - [manual](manual.md): What belongs in the manual, and how it is arranged.
+- [runbooks](runbooks.md): Writing the runbooks by running them.
 - [runbooks](runbooks.md): How the procedures of the runbooks were run, and the missing steps that this found.
 
 ## Testing
@@ -162,5 +163,6 @@ at the time of its writing. For today's behaviour, read the [manual](../docs/REA
 - [time-table](time-table.md): How the benchmark measures where the time of proving goes.
 - [time-before-split-proofs](time-before-split-proofs.md): Where that time went with one proof on one core.
 - [time-after-split-proofs](time-after-split-proofs.md): Where it goes with split proofs.
+- [five-hundred-identities](five-hundred-identities.md): Why a dispute by 500 identities takes longer than its CPU time.
 - [time-with-workers](time-with-workers.md): Where it goes with workers.
 - [thousand-slots](thousand-slots.md): The fleet at 1,000 real slots.
