@@ -31,8 +31,8 @@
 //     the model's, and name no honest agent as eliminated.
 //   - rollup_durability: At the end, every rollup node has each acknowledged withdrawal in the same block. An isolated
 //     sequencer acknowledged none.
-//   - hold: No batch of releases is sent, no claim succeeds and no balance shows a withdrawal before the hold has passed
-//     since any client first saw its root.
+//   - hold: No batch of releases is sent, no claim succeeds and no balance shows a withdrawal before the hold has
+//     passed since any client first saw its root.
 //   - released_once: At most one claim of a withdrawal succeeds, its target's balance never exceeds it, and at the end
 //     every bridge has paid it.
 //   - no_false_pause: Every pause is a guardian's.
