@@ -36,6 +36,14 @@ func newSummaryReader[R SummaryReader](replicas []R) quorum.Reader[R, protocol.S
 	}
 }
 
+// ReadMajoritySummary returns a summary on which a majority of replicas agrees according to isEqual.
+func ReadMajoritySummary[R SummaryReader](
+	ctx context.Context, replicas []R, isEqual func(a, b protocol.Summary) bool,
+) (protocol.Summary, error) {
+	summary, _, err := newSummaryReader(replicas).ReadMajority(ctx, isEqual, quorum.FailEarly)
+	return summary, err
+}
+
 // ReadMajorityControl returns a summary whose Bridge a majority of replicas reports. A pause has no certificate, so one
 // replica could omit it. Without a majority, only Bridge is set, and has every pause and denial that was reported.
 func ReadMajorityControl[R SummaryReader](ctx context.Context, replicas []R) (_ protocol.Summary, hasMajority bool) {
@@ -176,8 +184,7 @@ func (s *paymentStream) waitUntilUnpaused(ctx context.Context) error {
 		s.control, _, _ = s.reader.ReadPaymentControl(ctx, s.control.Paused)
 		s.controlTime = requestTime
 		s.clock.RenewLease(s.control.Paused)
-		if !s.control.Paused {
-			s.endHolds(holdTime)
+		if s.endHolds(holdTime) {
 			return nil
 		}
 		if err := sleepFor(ctx, paymentPollInterval); err != nil {
@@ -187,14 +194,20 @@ func (s *paymentStream) waitUntilUnpaused(ctx context.Context) error {
 }
 
 // endHolds clears the roots whose hold had ended at the reading holdTime, which precedes controlTime.
-func (s *paymentStream) endHolds(holdTime time.Duration) {
-	for index := s.cursor.ClearedEpoch; index < protocol.Uint64(len(s.roots)); index++ {
-		root, deniedEpoch := s.roots[index], s.control.DeniedEpoch
-		if holdTime < s.holdStarts[index]+s.hold || (deniedEpoch != 0 && root.Epoch >= deniedEpoch) {
-			return
-		}
-		s.cursor.ClearedEpoch, s.cursor.ClearedClaimID = root.Epoch, root.ClaimID
+func (s *paymentStream) endHolds(holdTime time.Duration) (canPay bool) {
+	rule := HoldRule{Hold: s.hold, HoldTime: holdTime, GetHoldStart: s.getHoldStart}
+	epoch, canPay := rule.EndHolds(s.cursor.ClearedEpoch, s.control)
+	if epoch > s.cursor.ClearedEpoch {
+		s.cursor.ClearedEpoch, s.cursor.ClearedClaimID = epoch, s.roots[epoch-1].ClaimID
 	}
+	return canPay
+}
+
+func (s *paymentStream) getHoldStart(epoch protocol.Uint64) (holdStart time.Duration, isAccepted bool) {
+	if epoch == 0 || epoch > protocol.Uint64(len(s.holdStarts)) {
+		return 0, false
+	}
+	return s.holdStarts[epoch-1], true
 }
 
 // acceptRoots appends one page of roots, if they have their certificates.
@@ -243,10 +256,9 @@ func (s *paymentStream) readRoots(ctx context.Context, from protocol.Uint64) []p
 // readListSummary returns a summary whose list of releases and resolved epoch a majority reports. A certificate shows
 // that releases are listed, but only a majority shows that no later one is.
 func (s *paymentStream) readListSummary(ctx context.Context) (protocol.Summary, error) {
-	summary, _, err := newSummaryReader(s.reader.Replicas).ReadMajority(ctx, func(a, b protocol.Summary) bool {
+	return ReadMajoritySummary(ctx, s.reader.Replicas, func(a, b protocol.Summary) bool {
 		return a.ReleaseCount == b.ReleaseCount && a.ReleaseHash == b.ReleaseHash && a.ResolvedEpoch == b.ResolvedEpoch
-	}, quorum.FailEarly)
-	return summary, err
+	})
 }
 
 // scanReleases yields the releases that are new, or whose hold has ended since the last scan.

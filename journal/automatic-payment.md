@@ -39,7 +39,11 @@ same nonce. The first version skipped every spent hash without a proof. It now s
 `TestSuccessorPaysEarlierWithdrawalsUnlessTheyAreImported` has such a node.
 
 The reference bridge and `client.StreamPayments` make every check with the same code in `client`: `VerifyLinks` for the roots,
-`ReleaseReader` and `PayerReader` for the list, `HoldClock` for the hold, and `ReadPaymentControl` for the pause and the denial. Each
+`ReleaseReader` and `PayerReader` for the list, `HoldClock` for the hold's time, `ReadPaymentControl` to read the pause and the denial,
+and `HoldRule` to decide from those which roots may be paid. A later comparison found that each still had its own copy of that last
+decision, and of the majority's summary, and that "this epoch is denied" was written four times. Those are now `HoldRule`,
+`ReadMajoritySummary` and `BridgeState.IsDenied`. The copies had one real difference, which `HoldRule.IsExemptFromDenial` keeps: a bridge
+also clears a denied root that a peer or its own damaged record had cleared, and any root if its hold is 0. Each
 has only its own storage. The bridge does not call the stream itself. Crediting from the stream beside the record was considered,
 and not built:
 

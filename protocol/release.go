@@ -102,12 +102,15 @@ func (b BridgeState) Merge(other BridgeState) BridgeState {
 	return b
 }
 
+// IsDenied reports whether a guardian has denied the root of epoch.
+func (b BridgeState) IsDenied(epoch Uint64) bool { return b.DeniedEpoch != 0 && epoch >= b.DeniedEpoch }
+
 // CheckRelease returns the reason for which no withdrawal may be released against epoch now, or nil.
 func (b BridgeState) CheckRelease(epoch Uint64) error {
 	switch {
 	case !b.Open:
 		return Errorf(ReasonRecordIncomplete, "the earlier releases have not been imported yet")
-	case b.DeniedEpoch != 0 && epoch >= b.DeniedEpoch:
+	case b.IsDenied(epoch):
 		return Errorf(ReasonRootDenied, "a guardian has denied the roots from epoch %d on", b.DeniedEpoch)
 	case b.Paused:
 		return Errorf(ReasonBridgePaused, "the bridge is paused until a guardian resumes it")

@@ -41,7 +41,7 @@ func (f *follower) paysAutomatically() bool {
 
 // isNeverPaid reports whether the root of epoch is denied or belongs to another payer.
 func (t Totals) isNeverPaid(epoch protocol.Uint64) bool {
-	return t.hasOtherPayer(epoch) || (t.Control.DeniedEpoch != 0 && epoch >= t.Control.DeniedEpoch)
+	return t.hasOtherPayer(epoch) || t.Control.IsDenied(epoch)
 }
 
 // getLastPayableEpoch returns the last epoch whose hold has ended and that is not denied, or 0.

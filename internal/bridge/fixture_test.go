@@ -22,6 +22,9 @@ import (
 	"arbiter/protocol/protocoltest"
 )
 
+// majorityTimeout is the time for which package client waits for a replica that does not answer.
+const majorityTimeout = 5 * time.Second
+
 var (
 	recipient    = protocol.Address{0xaa}
 	custodian    = protocol.GenerateSigner()

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"arbiter/client"
 	"arbiter/protocol"
 )
 
@@ -44,14 +46,13 @@ func (f *follower) endHolds(t *transaction, control protocol.BridgeState) bool {
 	control = control.Merge(protocol.BridgeState{
 		DeniedEpoch: recorded.DeniedEpoch, Paused: recorded.Paused && recorded.Version > control.Version,
 	})
-	if control.Paused {
+	rule := f.newHoldRule(t)
+	clearedEpoch, canPay := rule.EndHolds(t.header.ClearedEpoch, control)
+	if !canPay {
 		return false
 	}
-	for f.canClear(t, t.header.ClearedEpoch+1, control) {
-		t.header.ClearedEpoch++
-	}
-	t.payableEpoch = t.header.ClearedEpoch
-	for t.payableEpoch > 0 && !f.hasHoldEnded(t, t.payableEpoch) { // The operator has raised hold.
+	t.header.ClearedEpoch, t.payableEpoch = clearedEpoch, clearedEpoch
+	for t.payableEpoch > 0 && !rule.HasHoldEnded(t.payableEpoch) { // The operator has raised hold.
 		t.payableEpoch--
 	}
 	return true
@@ -87,10 +88,11 @@ func (f *follower) creditHeldReleases(t *transaction, control protocol.BridgeSta
 
 // creditTrustedReleases credits the held releases that the trusted history has as paid, whether or not they are denied.
 func (f *follower) creditTrustedReleases(t *transaction) {
+	rule := f.newHoldRule(t)
 	for _, trusted := range f.trusted.Releases {
 		var held Release
 		if !trusted.Imported && t.getValue(makeHeldKey(Release{Release: trusted}), &held) &&
-			held.Target == trusted.Target && held.Value == trusted.Value && f.hasHoldEnded(t, held.Epoch) {
+			held.Target == trusted.Target && held.Value == trusted.Value && rule.HasHoldEnded(held.Epoch) {
 			t.creditHeldRelease(held)
 		}
 	}
@@ -103,17 +105,21 @@ func (t *transaction) creditHeldRelease(release Release) {
 	t.creditBalance(release.Target, release.Value)
 }
 
-// canClear reports whether the root of epoch has passed the hold. A denied root must also have passed that of
-// another bridge, or of a damaged record.
-func (f *follower) canClear(t *transaction, epoch protocol.Uint64, control protocol.BridgeState) bool {
-	isDenied := control.DeniedEpoch != 0 && epoch >= control.DeniedEpoch
-	wasCleared := epoch <= t.header.Replaced.ClearedEpoch || (f.hasPeerCleared(epoch) && f.canPeerHaveCleared(t, epoch))
-	return f.hasHoldEnded(t, epoch) && (!isDenied || f.hold == 0 || wasCleared)
-}
-
-func (f *follower) hasHoldEnded(t *transaction, epoch protocol.Uint64) bool {
-	var root acceptedRoot
-	return t.getValue(tableRoots.makeNumberKey(epoch), &root) && f.clock.ComputeHoldLeft(root.HoldStart, f.hold) == 0
+// newHoldRule returns the rule for the roots that t has recorded. A denied root is cleared only if it has also passed
+// the hold of another bridge, or of a damaged record.
+func (f *follower) newHoldRule(t *transaction) client.HoldRule {
+	return client.HoldRule{
+		Hold: f.hold, HoldTime: f.clock.GetTime(),
+		GetHoldStart: func(epoch protocol.Uint64) (time.Duration, bool) {
+			var root acceptedRoot
+			isAccepted := t.getValue(tableRoots.makeNumberKey(epoch), &root)
+			return root.HoldStart, isAccepted
+		},
+		IsExemptFromDenial: func(epoch protocol.Uint64) bool {
+			return f.hold == 0 || epoch <= t.header.Replaced.ClearedEpoch ||
+				(f.hasPeerCleared(epoch) && f.canPeerHaveCleared(t, epoch))
+		},
+	}
 }
 
 // ErrCreditHeld means that the arbiter lists a payment that the bridge has verified and not credited.

@@ -6,24 +6,11 @@ import (
 	"time"
 
 	"arbiter/client"
-	"arbiter/internal/wire/quorum"
 	"arbiter/protocol"
 )
 
 // A summary has no certificate. This file asks all configured replicas before one replica's summary stops the bridge,
 // or causes a credit.
-
-// majorityTimeout ends the wait for a replica that does not answer.
-const majorityTimeout = 5 * time.Second
-
-func (f *follower) newSummaryReader() quorum.Reader[replicaClient, protocol.Summary] {
-	return quorum.Reader[replicaClient, protocol.Summary]{
-		Nodes: f.replicas, Timeout: majorityTimeout,
-		Query: func(ctx context.Context, replica replicaClient) (protocol.Summary, error) {
-			return replica.GetSummary(ctx)
-		},
-	}
-}
 
 // fetchMajoritySummary returns a summary for which predicate has the same value as for a majority of the replicas.
 // It returns false if neither value has a majority.
@@ -31,7 +18,7 @@ func (f *follower) fetchMajoritySummary(
 	ctx context.Context, predicate func(protocol.Summary) bool,
 ) (protocol.Summary, bool) {
 	isEqual := func(a, b protocol.Summary) bool { return predicate(a) == predicate(b) }
-	summary, _, err := f.newSummaryReader().ReadMajority(ctx, isEqual, quorum.FailEarly)
+	summary, err := client.ReadMajoritySummary(ctx, f.replicas, isEqual)
 	return summary, err == nil
 }
 
