@@ -65,6 +65,7 @@ linters:
             - arbiter/client
             - arbiter/internal/opstack
             - arbiter/internal/platform
+            - arbiter/internal/timeline
             - arbiter/internal/l1
         node:
           files: ["**/internal/node/**", "!$test", "!**/*test/*.go"]

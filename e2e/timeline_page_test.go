@@ -17,7 +17,7 @@ var causeTitles = map[timeline.CauseKind]string{
 	timeline.CauseSlowWorker: "Slow worker", timeline.CauseTooFewSlots: "Too few slots",
 	timeline.CauseRollupOutage: "Rollup outage", timeline.CauseLostMajority: "Lost majority",
 	timeline.CauseStuckRelayer: "Stuck relayer", timeline.CauseEarlierEpoch: "Earlier epoch",
-	timeline.CauseSealer: "Late seal",
+	timeline.CauseSealer: "Late seal", timeline.CauseStuckFinalizer: "Stuck finalizer",
 }
 
 func (h *harness) getDashboardURL() string { return h.GetInstances(deployment.Node)[0].GetRPCURL() }

@@ -34,6 +34,7 @@ type Config struct {
 	GracePeriod   config.Duration `toml:"grace_period" comment:"Further wait before the payment of a withdrawal that its user has proven too, and so may be about to finalize."`
 	PollInterval  config.Duration `toml:"poll_interval" comment:"Time between requests for the latest L1 block. Keep it well below L1's block time."`
 	StallTimeout  config.Duration `toml:"stall_timeout" comment:"Time without progress on waiting work after which the finalizer is not ready."`
+	StatusListen  string          `toml:"status_listen" comment:"host:port on which the replicas read the last paid epoch for their timelines. An empty value disables it."`
 	service.Settings
 	Key    keys.File `toml:"key" comment:"Key that pays for the L1 transactions. It needs ETH and has no rights. Never share it with another service."`
 	Tokens []Token   `toml:"tokens,omitempty" comment:"Tokens whose withdrawals through the standard bridge are paid."`
@@ -75,6 +76,9 @@ func (c *Config) Validate() error {
 		config.CheckRange("stall_timeout", c.StallTimeout, minimum, maximum),
 		c.Key.Validate("key"),
 	)
+	if c.StatusListen != "" {
+		err = errors.Join(err, config.CheckAddress("status_listen", c.StatusListen))
+	}
 	for index, token := range c.Tokens {
 		err = errors.Join(err, config.CheckRequired(fmt.Sprintf("tokens[%d].l2_address", index), token.L2Address))
 	}

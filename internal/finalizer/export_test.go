@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"arbiter/internal/opstack"
+	"arbiter/internal/timeline"
 	"arbiter/protocol"
 )
 
@@ -27,6 +28,8 @@ var (
 func (f *finalizer) RunRound(ctx context.Context) error { return f.runRound(ctx) }
 
 func (f *finalizer) ListPages(ctx context.Context) error { return f.lister.listPages(ctx) }
+
+func (f *finalizer) GetStatus() timeline.FinalizerStatus { return f.getStatus(nil) }
 
 func (f *finalizer) SaveProgress() error { return f.saveProgress() }
 

@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,6 +60,9 @@ type finalizer struct {
 	lister  *lister
 	// wakeLister does not block.
 	wakeLister func()
+	// paidEpoch and isPortalPaused are the only fields that the status server reads.
+	paidEpoch      atomic.Uint64
+	isPortalPaused atomic.Bool
 
 	file     statefile.File[progress]
 	saveTime time.Time
@@ -118,7 +123,14 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 	listing := service.NewPoller(options, f.lister.listPages)
 	f.wakeLister = listing.Wake
 	runtime.SetReadiness(func() error { return errors.Join(sending.CheckReadiness(), listing.CheckReadiness()) })
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(ctx)
+	if c.StatusListen != "" {
+		listener, err := net.Listen("tcp", c.StatusListen)
+		if err != nil {
+			return fmt.Errorf("status_listen: %w", err)
+		}
+		group.Go(func() error { return f.serveStatus(ctx, listener, runtime.CheckReadiness) })
+	}
 	group.Go(func() error { return listing.Run(ctx) })
 	return errors.Join(sending.Run(ctx), group.Wait(), f.saveProgress())
 }
@@ -164,6 +176,7 @@ func (f *finalizer) runRound(ctx context.Context) error {
 	if len(f.queue.entries) > 0 && !f.mustWait {
 		err = f.sendSteps(ctx)
 	}
+	f.paidEpoch.Store(uint64(f.findPaidEpoch()))
 	if isNewHead {
 		f.queue.removePaidEntries(ctx)
 		for _, e := range f.queue.evictFailedEntries() {
@@ -208,6 +221,7 @@ func (f *finalizer) readHead(ctx context.Context) (isNew bool, _ error) {
 	// A batch of many roots needs most of a block, and is more urgent than any withdrawal.
 	hasRootBacklog := game != nil && f.game != nil &&
 		game.L2BlockNumber >= f.game.L2BlockNumber+backlogEpochCount*contracts.Domain.BlocksPerEpoch
+	f.isPortalPaused.Store(isPaused)
 	f.contracts, f.game, f.mustWait = contracts, game, isPaused || hasRootBacklog
 	f.queue.head, f.queue.headHash, f.queue.batcher = head, head.Hash(), contracts.BindBatcher()
 	f.fundsError = f.sender.CheckFunds(ctx, head, "a payment", paymentGas)

@@ -49,6 +49,7 @@ func ListCauseKinds() []CauseKind { return append(slices.Collect(maps.Keys(cause
 var outageCauses = map[Service]CauseKind{
 	ServiceRollup: CauseRollupOutage, ServiceMajority: CauseLostMajority, ServiceExecutors: CauseExecutorOutage,
 	ServiceBridge: CauseBridgeOutage, ServiceL1: CauseL1Outage, ServiceRelayer: CauseStuckRelayer,
+	ServiceFinalizer: CauseStuckFinalizer,
 }
 
 // Input is what a timeline is built from.
@@ -87,10 +88,14 @@ func Analyze(input Input) *Timeline {
 	}
 	result.Epoch, result.IsComplete = input.Epoch, input.IsComplete()
 	for index := range result.Phases {
-		if a.phase = &result.Phases[index]; a.phase.Name != PhaseProofs {
+		switch a.phase = &result.Phases[index]; {
+		case a.phase.Name == PhaseProofs:
+		case a.phase.Name == PhasePayment && a.HasPortal:
+			a.dividePortalPayment()
+		default:
 			a.dividePhase()
-			result.DelayMs += a.phase.DelayMs
 		}
+		result.DelayMs += a.phase.DelayMs
 	}
 	result.Causes, result.Cause = a.listCauses(), Cause{Kind: CauseNone}
 	if result.DelayMs >= minDelayMs {
@@ -144,6 +149,22 @@ func (a *analysis) dividePhase() {
 		a.divideWaitForProofs()
 	default:
 		a.assignDelay(causeKey{kind: rule.cause}, a.delayLeftMs)
+	}
+}
+
+// dividePortalPayment counts only outages. The phase has no usual duration, because that depends on the number of
+// withdrawals and on L1's blocks. A finalizer that makes no progress reports that itself.
+func (a *analysis) dividePortalPayment() {
+	a.unassigned, a.delayLeftMs = intervalSet{a.phase.Interval}, a.phase.GetDurationMs()
+	for _, service := range []Service{ServiceRecorder, ServiceL1, ServiceFinalizer} {
+		a.assignOutages(service)
+	}
+	// The portal's delay starts with a withdrawal's proof, so an outage also stops the payments one hold later.
+	for _, outage := range a.Outages {
+		if outage.Service == ServiceFinalizer {
+			a.assignInterval(causeKey{kind: CauseStuckFinalizer},
+				Interval{StartUnixMs: outage.StartUnixMs + a.HoldMs, EndUnixMs: outage.EndUnixMs + a.HoldMs})
+		}
 	}
 }
 

@@ -86,9 +86,12 @@ func (r *Record) ListPhases(nowUnixMs int64) []Phase {
 		times[Deadline] = min(times[Deadline]+r.LateClaimMs, times[Resolved])
 	}
 	if r.HasPortal { // The portal's delay is a constant, which needs no observation.
-		names[Delivered], last = PhaseL1, Cleared
-		if end := times[Delivered] + r.HoldMs; times[Delivered] != 0 && end <= nowUnixMs {
-			times[Cleared] = end
+		names[Delivered], last, times[Cleared] = PhaseL1, max(last, Cleared), 0
+		if r.hasPortalDelayEnded(nowUnixMs) {
+			times[Cleared] = times[Delivered] + r.HoldMs
+		}
+		if times[Paid] != 0 { // An epoch without withdrawals counts as paid during its hold.
+			times[Paid] = max(times[Paid], times[Cleared])
 		}
 	}
 	phases := []Phase{}
@@ -106,6 +109,17 @@ func (r *Record) ListPhases(nowUnixMs int64) []Phase {
 		phases = append(phases, r.getProofPhase(nowUnixMs))
 	}
 	return phases
+}
+
+func (r *Record) hasPortalDelayEnded(nowUnixMs int64) bool {
+	return r.Times[Delivered] != 0 && r.Times[Delivered]+r.HoldMs <= nowUnixMs
+}
+
+// OmitFuturePayment completes a record that is closed during a portal's hold, so that it shows no endless payment.
+func (r *Record) OmitFuturePayment(nowUnixMs int64) {
+	if r.HasPortal && r.Times[Delivered] != 0 && !r.IsComplete() && !r.hasPortalDelayEnded(nowUnixMs) {
+		r.LastMilestone = Delivered
+	}
 }
 
 func (r *Record) getProofPhase(nowUnixMs int64) Phase {

@@ -28,6 +28,7 @@ var causeClauses = map[CauseKind]string{
 	CauseRootCheck:      "the voters' rollup nodes confirmed its root late",
 	CauseBridge:         "the bridges were slow or paused",
 	CauseStuckRelayer:   "no relayer got its root onto L1",
+	CauseStuckFinalizer: "no finalizer was able to prove and pay its withdrawals",
 }
 
 // describeCriticalPath returns one sentence.

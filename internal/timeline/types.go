@@ -14,6 +14,18 @@ const (
 	OutagesPath = "/v1/outages"
 )
 
+// FinalizerStatusPath is the route on a finalizer's status_listen that returns a FinalizerStatus.
+const FinalizerStatusPath = "/v1/status"
+
+// FinalizerStatus is a finalizer's answer to a replica.
+type FinalizerStatus struct {
+	// PaidEpoch is the last epoch up to which L1 has paid every withdrawal that the finalizer selects, apart from those
+	// whose payment fails.
+	PaidEpoch uint64 `json:"paidEpoch"`
+	// CanPay is set while the finalizer is ready and the portal is not paused.
+	CanPay bool `json:"canPay"`
+}
+
 // PhaseName identifies a phase of an epoch.
 type PhaseName string
 
@@ -35,7 +47,7 @@ const (
 	PhaseBridge PhaseName = "bridge"
 	PhaseL1     PhaseName = "l1"
 	PhaseHold   PhaseName = "hold"
-	// PhasePayment ends with the last payment of the epoch's withdrawals.
+	// PhasePayment ends with the last payment of the epoch's withdrawals, by a bridge or a finalizer.
 	PhasePayment PhaseName = "payment"
 )
 
@@ -82,6 +94,8 @@ const (
 	CauseRootCheck    CauseKind = "root_check"
 	CauseBridge       CauseKind = "bridge"
 	CauseStuckRelayer CauseKind = "stuck_relayer"
+
+	CauseStuckFinalizer CauseKind = "stuck_finalizer"
 )
 
 // Cause is the part of an epoch's delay that has one reason.
@@ -137,6 +151,8 @@ const (
 	ServiceL1        Service = "l1"
 	// ServiceRelayer is down while L1 has lacked a resolved root for ten blocks.
 	ServiceRelayer Service = "relayer"
+	// ServiceFinalizer is down while no finalizer answers with FinalizerStatus.CanPay.
+	ServiceFinalizer Service = "finalizer"
 	// ServiceRecorder is the recording replica itself.
 	ServiceRecorder Service = "recorder"
 )

@@ -59,7 +59,8 @@ func FetchTimeline(
 func getBlindTime(t *timeline.Timeline) int64 {
 	return 2*(t.Phases[0].StartUnixMs+t.SumOutagesMs(timeline.ServiceRecorder)) +
 		t.SumOutagesMs(timeline.ServiceMajority) + t.SumOutagesMs(timeline.ServiceRollup) +
-		t.SumOutagesMs(timeline.ServiceExecutors) + t.SumOutagesMs(timeline.ServiceBridge, timeline.ServiceL1)
+		t.SumOutagesMs(timeline.ServiceExecutors) + t.SumOutagesMs(timeline.ServiceBridge, timeline.ServiceL1) +
+		t.SumOutagesMs(timeline.ServiceFinalizer)
 }
 
 func fetchFromReplica(ctx context.Context, client *http.Client, url string, epoch uint64) (*timeline.Timeline, error) {

@@ -65,6 +65,8 @@ type history struct {
 	// isStarted is set once the replica has been ready in this process.
 	isStarted bool
 	delivery  timeline.Delivery
+	// finalizerPaidEpoch is the highest PaidEpoch of the last poll of the finalizers.
+	finalizerPaidEpoch uint64
 	// resumedUnixMs is when the process last continued after a stop or a pause.
 	resumedUnixMs int64
 	// clockOffset is the last difference between the wall clock and the monotonic one.

@@ -89,6 +89,7 @@ func (r *Recorder) updateEntry(entry *epochEntry, canReadTasks bool) (readCount 
 	r.observe(func(h *history, nowUnixMs int64) {
 		input = r.newInput(h.getRecord(entry, nowUnixMs), nowUnixMs)
 		if h.isDue(entry, nowUnixMs) && (canReadTasks || entry.TaskCount == 0) {
+			input.OmitFuturePayment(nowUnixMs)
 			entry.Record, entry.IsClosed = input.Record, true
 		}
 		copied = *entry

@@ -14,7 +14,7 @@ var durationBuckets = prometheus.ExponentialBuckets(0.25, 2, 23)
 
 var exportedServices = []timeline.Service{
 	timeline.ServiceRollup, timeline.ServiceMajority, timeline.ServiceExecutors, timeline.ServiceExecutor,
-	timeline.ServiceBridge, timeline.ServiceL1, timeline.ServiceRelayer,
+	timeline.ServiceBridge, timeline.ServiceL1, timeline.ServiceRelayer, timeline.ServiceFinalizer,
 }
 
 type metrics struct{ phases, delays *prometheus.HistogramVec }

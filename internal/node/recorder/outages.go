@@ -26,6 +26,7 @@ func describeOutage(service timeline.Service, machine string) string {
 		timeline.ServiceBridge:    "no bridge answered",
 		timeline.ServiceL1:        "the L1 node failed or lagged",
 		timeline.ServiceRelayer:   "no relayer delivered a resolved root",
+		timeline.ServiceFinalizer: "no finalizer was ready, or the portal was paused",
 		timeline.ServiceRecorder:  "MACHINE was down or catching up, and recorded nothing",
 	}[service], "MACHINE", machine, 1)
 }

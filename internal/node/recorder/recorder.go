@@ -1,7 +1,8 @@
 // Package recorder keeps the wall-clock timeline of each epoch in a replica, outside the replicated state.
 //
-// It only polls: the replica's own state, the rollup nodes, the bridges and the executors. None of those waits for it,
-// and its failures cost only records. A request for a timeline is answered from memory or from local files.
+// It only polls: the replica's own state, the rollup nodes, the bridges, the finalizers and the executors. None of
+// those waits for it, and its failures cost only records. A request for a timeline is answered from memory or from
+// local files.
 package recorder
 
 import (
@@ -87,7 +88,8 @@ func New(options Options, runtime *service.Runtime) (_ *Recorder, err error) {
 func (r *Recorder) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context){
-		r.pollReplica, r.followCertificates, r.pollRollup, r.pollBridges, r.pollExecutors, r.maintainStore,
+		r.pollReplica, r.followCertificates, r.pollRollup, r.pollBridges, r.pollFinalizers, r.pollExecutors,
+		r.maintainStore,
 	} {
 		group.Go(func() { run(ctx) })
 	}

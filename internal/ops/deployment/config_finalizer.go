@@ -13,6 +13,7 @@ func (d *Deployment) configureFinalizer(instance *Instance, c *finalizer.Config)
 	c.Genesis = genesisName
 	c.DataDir = dataName
 	c.Key = relativeKey
+	c.StatusListen = getListenAddress(instance.RPCAddress)
 	switch {
 	case d.Chain == nil:
 		c.L2URLs = d.getURLs(Rollup, instance)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/finalizer"
+	"arbiter/internal/node"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -31,11 +32,18 @@ func TestFinalizerKeepsItsTokensAndFollowsTheRollupNodes(t *testing.T) {
 	addInstance(deployment.Finalizer)
 	rollupURL := addInstance(deployment.Rollup).GetRPCURL()
 
+	var statusURLs []string
 	for _, instance := range d.GetInstances(deployment.Finalizer) {
 		c := finalizer.DefaultConfig()
 		require.NoError(t, config.Load(instance.GetConfigPath(), &c))
 		require.Equal(t, tokens, c.Tokens)
 		require.Contains(t, c.L2URLs, rollupURL)
 		require.Equal(t, "http://127.0.0.1:8545", c.L1URL)
+		statusURLs = append(statusURLs, "http://"+c.StatusListen)
+	}
+	for _, instance := range d.GetInstances(deployment.Node) {
+		c := node.DefaultConfig()
+		require.NoError(t, config.Load(instance.GetConfigPath(), &c))
+		require.Equal(t, statusURLs, c.Timeline.FinalizerURLs)
 	}
 }

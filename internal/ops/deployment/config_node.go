@@ -65,6 +65,7 @@ func (d *Deployment) configureTimeline(instance *Instance, c *recorder.Config) {
 	case d.Chain == nil:
 		c.RollupURLs = d.getRollupURLs(instance)
 	}
+	c.FinalizerURLs = mapInstances(d, Finalizer, (*Instance).GetRPCURL)
 	c.Executors = map[string]string{}
 	for _, executor := range d.GetInstances(Executor) {
 		c.Executors[executor.Name] = executor.PeerAddress

@@ -29,7 +29,7 @@ var serviceResources = map[Service]resources{
 	Sealer:   {key: true},
 	Bridge:   {key: true, rpcListener: true},
 
-	Finalizer: {key: true},
+	Finalizer: {key: true, rpcListener: true},
 }
 
 // CountPorts returns the number of ports from BasePort to the last one that an instance on host uses.

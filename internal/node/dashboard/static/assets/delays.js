@@ -28,6 +28,7 @@ const causeTitles = {
   root_check: "Late root check",
   bridge: "Slow or paused bridge",
   stuck_relayer: "Stuck relayer",
+  stuck_finalizer: "Stuck finalizer",
 };
 
 const minBarWidth = 12;

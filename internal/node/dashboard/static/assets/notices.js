@@ -63,7 +63,7 @@ export function renderNotices({ summary: { bridge, ledger, frozenUntilMs }, back
 
 /** The other services have notices with more detail below. */
 function createOutageNotices() {
-  const { rollup, executors, executor } = Object.groupBy(state.outages ?? [], ({ service }) => service);
+  const { rollup, executors, executor, finalizer } = Object.groupBy(state.outages ?? [], ({ service }) => service);
   const formatLength = (/** @type {Api.Outage[]} */ [outage]) => formatDuration(outage.endUnixMs - outage.startUnixMs);
   const notices = [];
   if (rollup) {
@@ -76,6 +76,10 @@ function createOutageNotices() {
   } else if (executor) {
     const names = executor.map(({ machine }) => machine).join(", ");
     notices.push(createNotice("warning", "Executor unreachable", `Proofs continue without: ${names}`));
+  }
+  if (finalizer) {
+    const explanation = `No finalizer has been able to pay for ${formatLength(finalizer)}.`;
+    notices.push(createNotice("warning", "Finalizer stuck", explanation, " Withdrawals are not paid automatically."));
   }
   return notices;
 }

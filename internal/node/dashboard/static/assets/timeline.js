@@ -49,6 +49,7 @@ const outageLabels = {
   bridge: "Bridge down",
   l1: "L1 node down",
   relayer: "Relayer stuck",
+  finalizer: "Finalizer stuck",
   recorder: "Not recorded",
 };
 
