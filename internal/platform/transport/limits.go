@@ -82,7 +82,7 @@ type callerLimiter struct {
 // listOptions returns the options that override those for a few trusted callers with large messages.
 func (l *callerLimiter) listOptions(inner credentials.TransportCredentials) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.Creds(limitingCredentials{inner, l}),
+		grpc.Creds(limitingCredentials{inner, func(*x509.Certificate) *callerLimiter { return l }, 0}),
 		grpc.ChainStreamInterceptor(l.interceptStream),
 		grpc.MaxRecvMsgSize(l.MessageSize), grpc.MaxConcurrentStreams(maxSmallStreams),
 		grpc.MaxHeaderListSize(maxHeaderSize),
@@ -197,10 +197,13 @@ func (l *callerLimiter) decodeMessage(ctx context.Context, encoded []byte, targe
 	return err
 }
 
-// limitingCredentials wraps each connection after its handshake.
+// limitingCredentials wraps the connections after their handshakes.
 type limitingCredentials struct {
 	credentials.TransportCredentials
-	limiter *callerLimiter
+	// getLimiter returns nil for a caller without limits.
+	getLimiter func(caller *x509.Certificate) *callerLimiter
+	// connectionSize is what each connection adds to its backlog.
+	connectionSize int64
 }
 
 func (c limitingCredentials) ServerHandshake(plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -208,7 +211,14 @@ func (c limitingCredentials) ServerHandshake(plain net.Conn) (net.Conn, credenti
 	if err != nil {
 		return nil, nil, err
 	}
-	return c.limiter.addConnection(plain, secure, info.(credentials.TLSInfo).State.PeerCertificates[0]), info, nil
+	caller := info.(credentials.TLSInfo).State.PeerCertificates[0]
+	l := c.getLimiter(caller)
+	if l == nil {
+		return secure, info, nil
+	}
+	limited := l.addConnection(plain, secure, caller)
+	l.changeBacklog(limited, c.connectionSize)
+	return limited, info, nil
 }
 
 func (l *callerLimiter) addConnection(plain, secure net.Conn, caller *x509.Certificate) *limitedConn {

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/x509"
-	"net"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -47,7 +46,7 @@ func (r *roleLimiter) getLimiter(caller *x509.Certificate) *callerLimiter {
 
 func (r *roleLimiter) listOptions(inner credentials.TransportCredentials) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.Creds(roleCredentials{inner, r}), grpc.ChainUnaryInterceptor(r.interceptCall),
+		grpc.Creds(limitingCredentials{inner, r.getLimiter, connectionSize}), grpc.ChainUnaryInterceptor(r.interceptCall),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 	}
 }
@@ -64,25 +63,4 @@ func (r *roleLimiter) interceptCall(
 		}
 	}
 	return handle(ctx, request)
-}
-
-// roleCredentials wraps each connection of the role after its handshake.
-type roleCredentials struct {
-	credentials.TransportCredentials
-	limiter *roleLimiter
-}
-
-func (c roleCredentials) ServerHandshake(plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secure, info, err := c.TransportCredentials.ServerHandshake(plain)
-	if err != nil {
-		return nil, nil, err
-	}
-	caller := info.(credentials.TLSInfo).State.PeerCertificates[0]
-	l := c.limiter.getLimiter(caller)
-	if l == nil {
-		return secure, info, nil
-	}
-	limited := l.addConnection(plain, secure, caller)
-	l.changeBacklog(limited, connectionSize)
-	return limited, info, nil
 }
