@@ -13,6 +13,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/bridge"
 	"arbiter/internal/bridge/withdrawal"
+	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/node"
@@ -120,6 +121,17 @@ func TestCustodianDeploymentThatHasRelayedRootsKeepsItsPortal(t *testing.T) {
 	runArbiter(t, h.newL1Arguments("finalize", hash)...)
 	require.Equal(t, protocol.NewAmount(1), h.chain.GetBalance(protocol.Address{1}))
 	require.Zero(t, h.getSummary().ReleaseCount)
+}
+
+// Known issue unrelayed-custodian.
+func TestCustodianDeploymentWhosePortalHasNoRootHasAPayer(t *testing.T) {
+	h := startCustodianHarness(t, deployment.Node, deployment.Rollup, deployment.Proposer)
+	h.configurePortal(h.deployAsFourthRelease().Portal.Address)
+	h.restartBridge()
+	h.waitForBridge(func(status bridge.Status) bool { return status.PaidOnL1 && status.Epoch >= 1 })
+	_, err := h.Client.GetTransitions(h.ctx, 1, protocol.MaxTransitionCount)
+	knownissue.ExpectFailure(t, protocol.GetReason(err) == protocol.ReasonUnauthorized,
+		"the bridge leaves every withdrawal to a portal for which the voters sign no root")
 }
 
 func TestSuccessorKeepsThePayerOfItsChain(t *testing.T) {

@@ -128,7 +128,8 @@ The slots are 98% idle, so the delay is the proof's serial part, plus the second
 acknowledgement took 100 ms.
 
 Runs 2-4 reported a **lost write**. The benchmark had repeated its seed, so one deposit was a retry and got its first result, and the check read the
-list only from the run's own start. It now reads from the earliest acknowledged sequence. That fix has no test, and I did not repeat these runs.
+list only from the run's own start. It now reads from the earliest acknowledged sequence. I did not repeat these runs. `TestVerificationDetectsEachViolation`
+later got that case.
 
 ## 16 workers again
 

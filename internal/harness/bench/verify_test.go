@@ -36,6 +36,17 @@ func TestVerificationDetectsEachViolation(t *testing.T) {
 
 	require.Empty(t, verifyRecord(func(*runner) {}))
 	require.Len(t, verifyRecord(func(r *runner) { r.recorder.acknowledged[protocol.Hash{1}] = 1 }), 1, "lost write")
+	earlier, err := replicas.Client.GetSubmissions(t.Context(), 1, 1)
+	require.NoError(t, err)
+	// A repeated seed makes a submission a retry, whose acknowledgement has a sequence from before the run.
+	acknowledgeRetry := func(id protocol.Hash) func(*runner) {
+		return func(r *runner) {
+			r.initial.SubmissionCount = earlier.Items[0].Sequence
+			r.recorder.acknowledged[id] = earlier.Items[0].Sequence
+		}
+	}
+	require.Empty(t, verifyRecord(acknowledgeRetry(earlier.Items[0].ID)), "retry")
+	require.Len(t, verifyRecord(acknowledgeRetry(protocol.Hash{1})), 1, "lost write before the run")
 	require.Len(
 		t,
 		verifyRecord(func(r *runner) { delete(r.recorder.senders, identity.Address()) }),

@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"context"
 	"os"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,5 +35,36 @@ func TestVoterWithoutAPinKeepsItsFirstGovernorsAfterAnEditOfItsConfiguration(t *
 		voter.settings.FirstGovernors = newSoleGovernor(protocol.GenerateSigner())
 		voter.start()
 		knownissue.ExpectFailure(t, voter.signSigners(1, approved) != nil, "a voter refuses an approved set of signers")
+	})
+}
+
+// Known issue vault-quota. The topic has the quota of the vault's payouts, and each payload stands for a payout count.
+func TestRequestsForOldPayoutCountsDoNotDelayANewOne(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		const burstCount, floodCount = 200, 40
+		cluster, _ := newClusterWithFaultySigners(t, 1)
+		n := cluster.nodes[0]
+		n.restartWith(func(*Options) {
+			n.checkStatement = func(_ context.Context, payload []byte) (protocol.Hash, error) {
+				return protocol.Hash{payload[0]}, nil
+			}
+		})
+		collectSignatures := func(payoutCount byte) error {
+			_, err := n.CollectSignatures(t.Context(), "test", []byte{payoutCount})
+			return err
+		}
+		for payoutCount := range byte(burstCount) {
+			require.NoError(t, collectSignatures(payoutCount))
+		}
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for index := range byte(floodCount) {
+			flood.Go(func() { _ = collectSignatures(burstCount + index) })
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		err := collectSignatures(burstCount + floodCount)
+		knownissue.ExpectFailure(t, err != nil || time.Since(startTime) > time.Second,
+			"the certificate of a new payout count waits behind the requests for old ones")
 	})
 }
