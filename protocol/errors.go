@@ -76,6 +76,12 @@ func Errorf(reason Reason, format string, args ...any) error {
 	return &Error{Reason: reason, Message: fmt.Sprintf(format, args...)}
 }
 
+// WrapUnknownOutcome gives the reason outcome_unknown to an error that follows a request which can have acted. Any
+// other reason would mean that it has not.
+func WrapUnknownOutcome(err error, format string, args ...any) error {
+	return fmt.Errorf("%w: %w", Errorf(ReasonOutcomeUnknown, format, args...), err)
+}
+
 func (e *Error) Error() string { return string(e.Reason) + ": " + e.Message }
 
 // GetReason returns the code of the *Error that err wraps, or "" if there is none.

@@ -74,7 +74,7 @@ func applyDeployment(
 	}
 	defer func() {
 		if err != nil && mayHaveActed.Load() {
-			err = markAccepted(err, "apply may have made some of its changes")
+			err = protocol.WrapUnknownOutcome(err, "apply may have made some of its changes")
 		}
 	}()
 	// A revocation is urgent, so it precedes everything that can fail for another reason.

@@ -166,11 +166,11 @@ func controlBridge(
 	}
 	summary, err := arbiter.GetSummary(ctx)
 	if err != nil {
-		return markAccepted(err, "%s has taken effect, so don't repeat it, but take a new backup, "+
+		return protocol.WrapUnknownOutcome(err, "%s has taken effect, so don't repeat it, but take a new backup, "+
 			"because reading the new state failed", control.Action)
 	}
 	if err := recordBridgeState(ctx, command, arbiter, summary.Bridge); err != nil {
-		return markAccepted(err, "%s has taken effect, so don't repeat it", control.Action)
+		return protocol.WrapUnknownOutcome(err, "%s has taken effect, so don't repeat it", control.Action)
 	}
 	return cliutil.Print(command, summary.Bridge, func(table *cliutil.Table) {
 		table.AddRow("paused", summary.Bridge.Paused)

@@ -63,7 +63,7 @@ func revokeCertificate(ctx context.Context, command *cli.Command, serial protoco
 	}
 	revocation := protocol.BridgeRecord{RevokedCertificates: []protocol.Hash{serial}}
 	if err := recordKnownChange(command, nil, revocation); err != nil {
-		return markAccepted(err, "certificate %s is revoked", serial)
+		return protocol.WrapUnknownOutcome(err, "certificate %s is revoked", serial)
 	}
 	return cliutil.Print(command, map[string]any{"revoked": serial}, func(table *cliutil.Table) {
 		table.AddRow("revoked", serial)

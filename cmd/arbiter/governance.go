@@ -96,11 +96,11 @@ func submitAction(
 		return err
 	}
 	if err := recordRules(ctx, command, arbiter); err != nil {
-		return markAccepted(err, "action %d was accepted, but recording it failed", record.Number)
+		return protocol.WrapUnknownOutcome(err, "action %d was accepted, but recording it failed", record.Number)
 	}
 	summary, err := arbiter.GetSummary(ctx)
 	if err != nil {
-		return markAccepted(err, "action %d was accepted, but reading its status failed", record.Number)
+		return protocol.WrapUnknownOutcome(err, "action %d was accepted, but reading its status failed", record.Number)
 	}
 	return cliutil.Print(command, record, func(table *cliutil.Table) {
 		table.AddRow("action", record.Number)
@@ -129,7 +129,7 @@ func submitActionFiles(
 	_, submitError := arbiter.SignAndSubmit(ctx, sender, &protocol.Submission{Governance: action})
 	page, err := arbiter.GetGovernance(ctx, action.Number, 1)
 	if err != nil && submitError == nil {
-		err = markAccepted(err, "action %d was accepted, but reading its record failed", action.Number)
+		err = protocol.WrapUnknownOutcome(err, "action %d was accepted, but reading its record failed", action.Number)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; it is safe to run the command again", errors.Join(submitError, err))

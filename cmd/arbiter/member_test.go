@@ -7,12 +7,16 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/nodetest"
@@ -45,8 +49,8 @@ func (staleAdminServer) RevokeCertificate(context.Context, *adminpb.Certificate)
 	return &adminpb.Membership{StatusJson: []byte("{}")}, nil
 }
 
-// startAdminServer returns a client of a staleAdminServer, and the directory with that client's certificate.
-func startAdminServer(t *testing.T) (admin replica.Admin, tlsDirectory string) {
+// startAdminServer returns a client of implementation, and the directory with that client's certificate.
+func startAdminServer(t *testing.T, implementation adminpb.AdminServer) (admin replica.Admin, tlsDirectory string) {
 	directory := t.TempDir()
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
@@ -60,7 +64,7 @@ func startAdminServer(t *testing.T) (admin replica.Admin, tlsDirectory string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := transport.NewServer()
-	adminpb.RegisterAdminServer(server.ForRole(pki.RoleOperator), staleAdminServer{})
+	adminpb.RegisterAdminServer(server.ForRole(pki.RoleOperator), implementation)
 	serverConfig := issueIdentity(pki.RoleReplica).NewServerConfig(pki.RoleOperator)
 	var task sync.WaitGroup
 	t.Cleanup(task.Wait)
@@ -73,7 +77,7 @@ func startAdminServer(t *testing.T) (admin replica.Admin, tlsDirectory string) {
 }
 
 func TestAdminCommandThatHasActedFailsOnlyWithOutcomeUnknown(t *testing.T) {
-	admin, tlsDirectory := startAdminServer(t)
+	admin, tlsDirectory := startAdminServer(t, staleAdminServer{})
 	t.Chdir(t.TempDir())
 	require.NoError(t, config.SaveGenesis("genesis.toml", nodetest.NewDeployment(t).Domain.Genesis))
 	require.NoError(t, os.WriteFile("deployment.json", []byte("damaged"), 0o600))
@@ -91,10 +95,65 @@ func TestAdminCommandThatHasActedFailsOnlyWithOutcomeUnknown(t *testing.T) {
 }
 
 func TestRepeatedRemovalSucceedsAlthoughAStaleReplicaListsTheMember(t *testing.T) {
-	admin, _ := startAdminServer(t)
+	admin, _ := startAdminServer(t, staleAdminServer{})
 	remaining, err := new(members.Removal).Commit(t.Context(), admin, "node-4", true)
 	require.NoError(t, err)
 	require.Empty(t, remaining.Members)
 	_, err = new(members.Removal).Commit(t.Context(), admin, "misspelled", false)
 	require.True(t, membership.IsAbsenceError(err), err)
+}
+
+// lossyAdminServer loses its reply to the first change, and refuses each later one.
+type lossyAdminServer struct {
+	staleAdminServer
+	hasLostReply atomic.Bool
+}
+
+func (s *lossyAdminServer) answerChange() (*adminpb.Membership, error) {
+	if !s.hasLostReply.Swap(true) {
+		return nil, status.Error(codes.Unavailable, "error reading from server: EOF")
+	}
+	return nil, protocol.Errorf(protocol.ReasonMalformed, "the change is not valid any more")
+}
+
+func (s *lossyAdminServer) AddMember(context.Context, *adminpb.Member) (*adminpb.Membership, error) {
+	return s.answerChange()
+}
+
+func (s *lossyAdminServer) RemoveMember(context.Context, *adminpb.MemberName) (*adminpb.Membership, error) {
+	return s.answerChange()
+}
+
+func (s *lossyAdminServer) TransferLeadership(context.Context, *adminpb.MemberName) (*adminpb.Membership, error) {
+	return s.answerChange()
+}
+
+func (s *lossyAdminServer) RevokeCertificate(context.Context, *adminpb.Certificate) (*adminpb.Membership, error) {
+	return s.answerChange()
+}
+
+func TestAdminCommandWhoseReplyIsLostFailsOnlyWithOutcomeUnknown(t *testing.T) {
+	server := new(lossyAdminServer)
+	admin, tlsDirectory := startAdminServer(t, server)
+	t.Chdir(t.TempDir())
+	runCommand := func(line string) error {
+		command := newRootCommand()
+		command.Writer, command.ErrWriter = io.Discard, io.Discard
+		return command.Run(t.Context(), append(strings.Fields(line), "--tls-dir", tlsDirectory))
+	}
+	for _, line := range []string{
+		"arbiter member add --name node-5 --address 127.0.0.1:7401 --signer " + protocol.Address{1}.Hex(),
+		"arbiter member remove --name node-4",
+		"arbiter member transfer --name node-4",
+		"arbiter certificate revoke --serial " + protocol.Hash{1}.Hex(),
+	} {
+		for _, peerCount := range []int{1, 2} { // With two, the same attempt gets the refusal.
+			server.hasLostReply.Store(false)
+			line := line + strings.Repeat(" --peer "+admin.Addresses[0], peerCount)
+			err := runCommand(line)
+			assert.Equal(t, protocol.ReasonOutcomeUnknown, protocol.GetReason(err), "%s: %v", line, err)
+			err = runCommand(line)
+			assert.Equal(t, protocol.ReasonMalformed, protocol.GetReason(err), "%s: %v", line, err)
+		}
+	}
 }

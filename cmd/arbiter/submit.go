@@ -21,12 +21,6 @@ func addRetryAdvice(err error, format string, arguments ...any) error {
 	return fmt.Errorf("%w; %s", err, fmt.Sprintf(format, arguments...))
 }
 
-// markAccepted gives the reason outcome_unknown to an error that follows an accepted request, because any other error
-// means that the command has not acted.
-func markAccepted(err error, format string, arguments ...any) error {
-	return fmt.Errorf("%w: %w", protocol.Errorf(protocol.ReasonOutcomeUnknown, format, arguments...), err)
-}
-
 func newDepositCommand() *cli.Command {
 	var deposit protocol.Deposit
 	return &cli.Command{

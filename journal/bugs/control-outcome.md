@@ -11,3 +11,13 @@ So had `certificate revoke`, `member remove` (also for a failed revocation after
 
 **Test.** `TestBridgeControlThatHasActedFailsOnlyWithOutcomeUnknown`, which covers the failed save of a pause, a resume and a denial,
 `TestAdminCommandThatHasActedFailsOnlyWithOutcomeUnknown` and `TestCommandThatHasSubmittedAnActionFailsOnlyWithOutcomeUnknown`.
+
+## A lost reply
+
+**Cause.** `member add`, `remove`, `transfer` and `certificate revoke` returned gRPC's own error if the connection broke after the request.
+A repetition, on another replica or after a pause, could also end with a refusal that only the first attempt's success had caused.
+
+**Fix.** Once an attempt was interrupted or had an unknown outcome, each later error of that command has `outcome_unknown`. An interrupted
+request is now also repeated until `--timeout`.
+
+**Test.** `TestAdminCommandWhoseReplyIsLostFailsOnlyWithOutcomeUnknown`.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,6 +25,9 @@ const (
 	// connectStagger is the time after which the next address is tried beside one that has not answered.
 	connectStagger = time.Second
 )
+
+// lostReplyCodes are the results of a call that was interrupted, and so may have reached the replica.
+var lostReplyCodes = []codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Internal}
 
 // Membership is the status of the replica that answered, with the peer addresses, which only operators see.
 type Membership struct {
@@ -50,7 +54,7 @@ func (a Admin) List(ctx context.Context) (Membership, error) {
 
 // Add adds a learner. The leader makes it a voter once it has caught up, unless it is non-voting.
 func (a Admin) Add(ctx context.Context, member Member) (Membership, error) {
-	return callAdmin(ctx, a, adminpb.AdminClient.AddMember, &adminpb.Member{
+	return requestChange(ctx, a, adminpb.AdminClient.AddMember, &adminpb.Member{
 		Name: member.Name, Address: member.Address, Signer: member.Signer[:], NonVoting: member.IsNonVoting,
 	})
 }
@@ -58,18 +62,18 @@ func (a Admin) Add(ctx context.Context, member Member) (Membership, error) {
 // Remove removes a member, and revokes the TLS certificate that it has presented last to the called replica's process.
 // The governors must have approved the removal of a voter.
 func (a Admin) Remove(ctx context.Context, name string) (Membership, error) {
-	return callAdmin(ctx, a, adminpb.AdminClient.RemoveMember, &adminpb.MemberName{Name: name})
+	return requestChange(ctx, a, adminpb.AdminClient.RemoveMember, &adminpb.MemberName{Name: name})
 }
 
 // RevokeCertificate makes the deployment refuse the TLS certificate with the serial number, for good.
 func (a Admin) RevokeCertificate(ctx context.Context, serial protocol.Hash) error {
-	_, err := callAdmin(ctx, a, adminpb.AdminClient.RevokeCertificate, &adminpb.Certificate{Serial: serial[:]})
+	_, err := requestChange(ctx, a, adminpb.AdminClient.RevokeCertificate, &adminpb.Certificate{Serial: serial[:]})
 	return err
 }
 
 // TransferLeadership makes a voter the leader.
 func (a Admin) TransferLeadership(ctx context.Context, name string) (Membership, error) {
-	return callAdmin(ctx, a, adminpb.AdminClient.TransferLeadership, &adminpb.MemberName{Name: name})
+	return requestChange(ctx, a, adminpb.AdminClient.TransferLeadership, &adminpb.MemberName{Name: name})
 }
 
 // Backup passes save a snapshot (see storage.ReadSnapshot) with every write acknowledged before the call.
@@ -85,6 +89,25 @@ func (a Admin) Backup(ctx context.Context, save func(snapshot io.Reader) error) 
 }
 
 type adminMethod[T any] = func(adminpb.AdminClient, context.Context, T, ...grpc.CallOption) (*adminpb.Membership, error)
+
+// requestChange is callAdmin for a request that acts. Once any replica can have executed it, each error has the reason
+// outcome_unknown, also another replica's refusal of the repetition.
+func requestChange[T any](ctx context.Context, a Admin, method adminMethod[T], request T) (Membership, error) {
+	var mayHaveActed bool
+	observeCall := func(
+		client adminpb.AdminClient, ctx context.Context, request T, options ...grpc.CallOption,
+	) (*adminpb.Membership, error) {
+		response, err := method(client, ctx, request, options...)
+		mayHaveActed = mayHaveActed || protocol.GetReason(err) == protocol.ReasonOutcomeUnknown ||
+			slices.Contains(lostReplyCodes, status.Code(err))
+		return response, err
+	}
+	result, err := callAdmin(ctx, a, observeCall, request)
+	if err != nil && mayHaveActed && protocol.GetReason(err) != protocol.ReasonOutcomeUnknown {
+		err = protocol.WrapUnknownOutcome(err, "a replica may have made the change")
+	}
+	return result, err
+}
 
 func callAdmin[T any](ctx context.Context, a Admin, method adminMethod[T], request T) (Membership, error) {
 	var result Membership

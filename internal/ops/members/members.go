@@ -20,15 +20,22 @@ const retryInterval = 200 * time.Millisecond
 // ErrRemovalAccepted marks an error that follows an accepted removal, which RetryRequest must not repeat.
 var ErrRemovalAccepted = protocol.Errorf(protocol.ReasonOutcomeUnknown, "the removal has taken effect")
 
-// RetryRequest repeats sendRequest while its error is retryable.
+// RetryRequest repeats sendRequest while its error is retryable. After an attempt with an unknown outcome, the final
+// error has that reason too.
 func RetryRequest(ctx context.Context, sendRequest func() error) error {
-	return service.WaitUntil(ctx, retryInterval, func() error {
+	var mayHaveActed bool
+	err := service.WaitUntil(ctx, retryInterval, func() error {
 		err := sendRequest()
+		mayHaveActed = mayHaveActed || protocol.GetReason(err) == protocol.ReasonOutcomeUnknown
 		if err != nil && (!protocol.GetReason(err).IsRetryable() || errors.Is(err, ErrRemovalAccepted)) {
 			return service.MarkPermanent(err)
 		}
 		return err
 	})
+	if err != nil && mayHaveActed && protocol.GetReason(err) != protocol.ReasonOutcomeUnknown {
+		return protocol.WrapUnknownOutcome(err, "an earlier attempt may have made the change")
+	}
+	return err
 }
 
 // Removal can be repeated after an unknown outcome, within one command or by the next one.

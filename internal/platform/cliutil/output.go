@@ -41,8 +41,8 @@ func (t *Table) AddRow(cells ...any) {
 // Its error has the reason outcome_unknown, because any other error means that the command has not acted.
 func Print(command *cli.Command, value any, addRows func(*Table)) error {
 	if err := writeResult(command, value, addRows); err != nil {
-		return fmt.Errorf("%w: %w", protocol.Errorf(protocol.ReasonOutcomeUnknown,
-			"the result was not printed, but whatever this run has sent can have acted"), err)
+		return protocol.WrapUnknownOutcome(err,
+			"the result was not printed, but whatever this run has sent can have acted")
 	}
 	return nil
 }
