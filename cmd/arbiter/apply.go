@@ -79,7 +79,7 @@ func applyDeployment(
 	}()
 	// A revocation is urgent, so it precedes everything that can fail for another reason.
 	if command.NArg() > 0 {
-		record, err := submitActionFiles(ctx, arbiter, protocol.GenerateSigner(), command.Args().Slice())
+		record, err := governance.SubmitFiles(ctx, arbiter, protocol.GenerateSigner(), command.Args().Slice())
 		if err != nil {
 			return err
 		}

@@ -58,7 +58,7 @@ func revokeCertificate(ctx context.Context, command *cli.Command, serial protoco
 	}
 	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 	defer cancel()
-	if err := members.RetryRequest(ctx, func() error { return admin.RevokeCertificate(ctx, serial) }); err != nil {
+	if err := members.RevokeSerial(ctx, admin, serial); err != nil {
 		return err
 	}
 	revocation := protocol.BridgeRecord{RevokedCertificates: []protocol.Hash{serial}}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/urfave/cli/v3"
@@ -91,7 +90,7 @@ func newGovernanceSubmitCommand() *cli.Command {
 func submitAction(
 	ctx context.Context, command *cli.Command, arbiter *client.Client, sender protocol.DigestSigner,
 ) error {
-	record, err := submitActionFiles(ctx, arbiter, sender, command.Args().Slice())
+	record, err := governance.SubmitFiles(ctx, arbiter, sender, command.Args().Slice())
 	if err != nil {
 		return err
 	}
@@ -106,42 +105,6 @@ func submitAction(
 		table.AddRow("action", record.Number)
 		table.AddRow("status", describeActionStatus(record, summary.NowMs))
 	})
-}
-
-// submitActionFiles returns the record of the action whose signed copies are at paths, once it has been accepted.
-func submitActionFiles(
-	ctx context.Context, arbiter *client.Client, sender protocol.DigestSigner, paths []string,
-) (*protocol.GovernanceRecord, error) {
-	domain, err := arbiter.GetDomain(ctx)
-	if err != nil {
-		return nil, err
-	}
-	action, err := governance.LoadCopies(paths, domain)
-	if err != nil {
-		return nil, err
-	}
-	for _, path := range paths {
-		if err := governance.CheckPreviousAction(ctx, arbiter, domain, path); err != nil {
-			return nil, err
-		}
-	}
-	// An earlier run may have submitted the action from another sender, so the history decides the outcome.
-	_, submitError := arbiter.SignAndSubmit(ctx, sender, &protocol.Submission{Governance: action})
-	page, err := arbiter.GetGovernance(ctx, action.Number, 1)
-	if err != nil && submitError == nil {
-		err = protocol.WrapUnknownOutcome(err, "action %d was accepted, but reading its record failed", action.Number)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w; it is safe to run the command again", errors.Join(submitError, err))
-	}
-	if len(page.Items) == 0 && protocol.GetReason(submitError) == protocol.ReasonOutcomeUnknown {
-		return nil, fmt.Errorf("action %d may still be accepted: %w; it is safe to run the command again",
-			action.Number, submitError)
-	}
-	if len(page.Items) == 0 || domain.HashGovernance(&page.Items[0].Governance) != domain.HashGovernance(action) {
-		return nil, fmt.Errorf("action %d was not accepted: %w", action.Number, submitError)
-	}
-	return &page.Items[0], nil
 }
 
 func addActionRows(table *cliutil.Table, number protocol.Uint64, rows []governance.Row) {

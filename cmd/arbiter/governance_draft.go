@@ -257,7 +257,7 @@ func newActionOutputFlag() cli.Flag {
 	return &cli.StringFlag{Name: "output", Usage: "new `FILE` for the action", Required: true, TakesFile: true}
 }
 
-// newDraftAction returns a command's action that numbers the result of build, checks it and writes it to --output.
+// newDraftAction returns a command's action that writes the result of build to --output.
 func newDraftAction(
 	build func(*cli.Command, *client.Client, *governance.Cluster) (*protocol.Governance, error),
 ) cli.ActionFunc {
@@ -266,21 +266,12 @@ func newDraftAction(
 		if err != nil {
 			return err
 		}
-		domain := cluster.Domain
-		rules := cluster.Rules
-		if len(rules.Parameters.Governors) == 0 {
-			return errors.New("the deployment has no governors yet: name them in every replica's configuration")
-		}
 		network, err := cliutil.LoadNetwork(command)
-		if err := cmp.Or(err, cluster.CheckFirstGovernors(network)); err != nil {
+		if err := cmp.Or(err, cluster.CheckCanDraft(network)); err != nil {
 			return err
 		}
 		action, err := build(command, arbiter, cluster)
 		if err != nil {
-			return err
-		}
-		action.Number = rules.GovernanceCount + 1
-		if err := cmp.Or(action.Validate(&domain.Genesis), cluster.CheckAction(action)); err != nil {
 			return err
 		}
 		return writeDraft(command, cluster, action)
@@ -289,33 +280,21 @@ func newDraftAction(
 
 // writeDraft writes and prints action, and the further actions that its revocation needs.
 func writeDraft(command *cli.Command, cluster *governance.Cluster, action *protocol.Governance) error {
-	var followUps []*protocol.Governance
-	if action.Revoke != nil && !command.Bool("revoke-only") {
-		followUps = cluster.PlanFollowUps(action)
-	}
-	followUpPaths, err := governance.CreateFollowUpFiles(command.String("output"), cluster.Domain, action, followUps)
+	draft, err := cluster.CreateDraft(command.String("output"), action, command.Bool("revoke-only"))
 	if err != nil {
 		return err
 	}
-	warnings := cluster.ListWarnings(action)
-	for index, path := range followUpPaths {
-		warnings = append(warnings,
-			fmt.Sprintf("sign %s too, and submit it after action %d", path, followUps[index].Number-1))
-	}
-	if err := governance.CreateFile(command.String("output"), cluster.Domain, action, warnings...); err != nil {
-		return err
-	}
-	for _, warning := range warnings {
+	for _, warning := range draft.Warnings {
 		fmt.Fprintln(command.Root().ErrWriter, "warning:", warning)
 	}
 	return cliutil.Print(command, action, func(table *cliutil.Table) {
 		addActionRows(table, action.Number, cluster.DescribeDraft(action))
 		table.AddRow("file", command.String("output"))
 		table.AddRow("signatures needed", cluster.Rules.Parameters.GovernorThreshold)
-		for index, followUp := range followUps {
+		for index, followUp := range draft.FollowUps {
 			table.AddRow()
 			addActionRows(table, followUp.Number, governance.DescribeAction(followUp, &cluster.Rules.Parameters))
-			table.AddRow("file", followUpPaths[index])
+			table.AddRow("file", draft.FollowUpPaths[index])
 		}
 	})
 }

@@ -3,17 +3,14 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
-	"os"
-	"path/filepath"
 
 	"github.com/urfave/cli/v3"
 
 	"arbiter/client"
 	"arbiter/internal/agent/prover"
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/cliutil"
-	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 
@@ -56,48 +53,16 @@ func configureOutsideProver(command *cli.Command, c *prover.Config) error {
 	if err != nil {
 		return err
 	}
-	if len(network.Executors) == 0 {
-		return errors.New("--network lists no executors, so its operator has opened none to outside provers")
-	}
-	c.Genesis = "genesis.toml"
-	c.DataDir = "data"
-	c.ArbiterURLs = network.ArbiterURLs
-	c.ArbiterCA = network.ArbiterCA
-	c.Signers = network.Signers
-	c.RollupURLs = network.GetRollupURLs()
-	c.Executors = network.Executors
 	if c.Key, err = cliutil.SelectKey(command); err != nil {
 		return err
 	}
-	if _, err := os.Stat(string(c.Key.PasswordFile)); err != nil && !c.Key.IsExternal() {
-		return errors.Join(errors.New("a prover starts unattended, so it needs a --password-file"), err)
-	}
-	for _, path := range []*config.Path{&c.ArbiterCA, &c.Key.Keystore, &c.Key.PasswordFile} {
-		if *path == "" {
-			continue
-		}
-		absolute, err := filepath.Abs(string(*path))
-		if err != nil {
-			return err
-		}
-		*path = config.Path(absolute)
-	}
-	return c.Validate()
+	return deployment.ConfigureOutsideProver(c, network)
 }
 
 func saveOutsideProver(command *cli.Command, domain *protocol.Domain, c *prover.Config) error {
-	directory := command.String("dir")
-	path := filepath.Join(directory, "config.toml")
-	err := os.Mkdir(directory, 0o700)
+	path, err := deployment.SaveOutsideProver(command.String("dir"), domain, c)
 	if err != nil {
 		return err
-	}
-	err = errors.Join(
-		config.SaveGenesis(filepath.Join(directory, string(c.Genesis)), domain.Genesis),
-		config.Save(path, "Run with: arbiter prover --config FILE.", c),
-	)
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(directory))
 	}
 	return cliutil.Print(command, map[string]string{"config": path}, func(table *cliutil.Table) {
 		table.AddRow("configuration", path)

@@ -22,8 +22,6 @@ import (
 	"arbiter/protocol"
 )
 
-var errNoVault = errors.New("the deployment has a custodian instead of a vault")
-
 func newL1Command() *cli.Command {
 	return &cli.Command{
 		Name:        "l1",
@@ -39,11 +37,9 @@ func newL1Command() *cli.Command {
 
 // l1Session is what a subcommand of `arbiter l1` works with.
 type l1Session struct {
-	// Arbiter is nil until connectArbiter.
+	// Arbiter is nil until connectArbiter, and Wallet unless the command has a --keystore flag.
 	l1admin.Session
 	command *cli.Command
-	// wallet is nil unless the command has a --keystore flag.
-	wallet *l1.Wallet
 }
 
 func newL1URLFlag() cli.Flag {
@@ -122,9 +118,9 @@ func newL1Session(ctx context.Context, command *cli.Command) (*l1Session, error)
 	if err != nil {
 		return nil, err
 	}
-	s.wallet = s.Client.NewWallet(signer)
+	s.Wallet = s.Client.NewWallet(signer)
 	warningsOnly := &slog.HandlerOptions{Level: slog.LevelWarn}
-	s.wallet.Logger = slog.New(slog.NewTextHandler(command.Root().ErrWriter, warningsOnly))
+	s.Wallet.Logger = slog.New(slog.NewTextHandler(command.Root().ErrWriter, warningsOnly))
 	return s, nil
 }
 
@@ -202,15 +198,6 @@ func (s *l1Session) printProgress(format string, arguments ...any) {
 	fmt.Fprintf(s.command.Root().ErrWriter, format+"\n", arguments...)
 }
 
-// sendAndPrint makes a call and prints its transaction hash.
-func (s *l1Session) sendAndPrint(ctx context.Context, call l1.Call) error {
-	receipt, err := s.wallet.Send(ctx, call)
-	if err != nil {
-		return err
-	}
-	return s.printCall(call, receipt.TxHash)
-}
-
 func (s *l1Session) printCall(call l1.Call, transactionHash protocol.Hash) error {
 	return cliutil.Print(s.command, map[string]any{"transactionHash": transactionHash}, func(table *cliutil.Table) {
 		table.AddRow("called", call.Description)
@@ -218,10 +205,13 @@ func (s *l1Session) printCall(call l1.Call, transactionHash protocol.Hash) error
 	})
 }
 
-func (s *l1Session) getSummary(ctx context.Context) (protocol.Summary, error) {
-	err := s.connectArbiter(ctx)
+// findVault returns the contracts of a deployment that has a vault or a portal, for a command with newL1URLFlag.
+func findVault(
+	ctx context.Context, command *cli.Command, network config.Network, domain *protocol.Domain,
+) (*l1.Contracts, error) {
+	client, err := newL1Client(command, network)
 	if err != nil {
-		return protocol.Summary{}, err
+		return nil, fmt.Errorf("the deployment has L1 contracts: %w", err)
 	}
-	return s.Arbiter.GetSummary(ctx)
+	return client.FindCurrentContracts(ctx, domain, network.Portal)
 }

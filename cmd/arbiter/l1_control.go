@@ -27,44 +27,26 @@ func newL1PauseCommand() *cli.Command {
 	}
 }
 
-// pausePortal succeeds only if the portal reports that it is paused.
 func pausePortal(ctx context.Context, s *l1Session) error {
-	// A node that lags can still broadcast a pause.
-	contracts, err := s.Client.FindContracts(ctx, s.Domain, s.Portal)
+	result, err := s.PausePortal(ctx, s.command.String("note"))
 	if err != nil {
 		return err
 	}
-	route, routeError := contracts.FindPauseRoute(ctx, s.wallet)
-	head, headError := s.Client.GetHead(ctx)
-	isPaused, pausedError := contracts.IsPaused(ctx)
-	if err := errors.Join(routeError, headError, pausedError); err != nil {
-		return err
-	}
-	if isPaused && route.IsExhausted(head) {
-		return errors.Join(l1.CheckHeadAge(head),
-			printWithoutTransaction(s, "The portal is already paused in L1 block %d.", head.Number))
-	}
-	if _, err := route.Simulate(ctx); errors.Is(err, l1.ErrPauseIneffective) {
-		return err
-	}
-	call, err := route.NewCall(ctx, s.command.String("note"))
-	if err != nil {
-		return err
-	}
-	receipt, err := s.wallet.Send(ctx, call)
-	if err == nil {
-		err = contracts.CheckPaused(ctx, receipt, true)
-	}
-	if err != nil {
-		return err
-	}
-	return s.printCall(call, receipt.TxHash)
+	return printControlResult(s, result, "already paused")
 }
 
-func printWithoutTransaction(s *l1Session, format string, arguments ...any) error {
-	return cliutil.Print(s.command, map[string]any{"transactionHash": nil}, func(table *cliutil.Table) {
-		table.AddRow(fmt.Sprintf(format, arguments...))
+// printControlResult takes the state of a portal that has needed no transaction.
+func printControlResult(s *l1Session, result l1admin.ControlResult, state string) error {
+	switch {
+	case result.RemainingCall != nil:
+		return reportRemainingCalls(s.command, *result.RemainingCall)
+	case result.Block == nil:
+		return s.printCall(result.Call, result.TransactionHash)
+	}
+	err := cliutil.Print(s.command, map[string]any{"transactionHash": nil}, func(table *cliutil.Table) {
+		table.AddRow(fmt.Sprintf("The portal is %s in L1 block %d.", state, result.Block))
 	})
+	return errors.Join(result.StaleHeadError, err)
 }
 
 func newL1UnpauseCommand() *cli.Command {
@@ -79,51 +61,15 @@ func newL1UnpauseCommand() *cli.Command {
 	}
 }
 
-// unpausePortal verifies the roots first: the portal's delay runs during a pause, so a false withdrawal would be paid
-// right after the call. A paused portal accepts no proof, so a root after the verified block gets the whole delay.
 func unpausePortal(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
-	ctx = l1.WithQuotaWait(ctx)
-	sequence, err := s.wallet.StartSequence(ctx)
+	if err := s.connectArbiter(ctx); err != nil {
+		return err
+	}
+	result, err := s.UnpausePortal(ctx, contracts, s.newRollupClient, s.command.Uint64("verified-epoch"))
 	if err != nil {
 		return err
 	}
-	block, err := l1admin.WaitForBlockAfter(ctx, s.Client, sequence.Block)
-	if err != nil {
-		return err
-	}
-	contracts = contracts.AtBlock(block)
-	summary, summaryError := s.getSummary(ctx)
-	isPaused, pausedError := contracts.IsPaused(ctx)
-	isRespected, respectedError := contracts.IsRespected(ctx)
-	call, callError := contracts.NewUnpauseCall(ctx)
-	bridgeError := l1admin.CheckBridgeIsActive(summary)
-	switch err := errors.Join(summaryError, pausedError, respectedError, callError, bridgeError); {
-	case err != nil:
-		return err
-	case !isRespected:
-		return errors.New("the portal trusts the roots of another deployment; finish `arbiter l1 deploy` first")
-	}
-	rollup, err := s.newRollupClient()
-	if err != nil {
-		return err
-	}
-	defer rollup.Close()
-	switch err := s.VerifyAllGames(ctx, contracts, rollup, s.command.Uint64("verified-epoch")); {
-	case err != nil:
-		return err
-	case !isPaused: // The call could end a pause that begins before its block.
-		return printWithoutTransaction(s, "The portal is not paused in L1 block %d.", block)
-	case call.From != s.wallet.Address():
-		return reportRemainingCalls(s.command, call)
-	}
-	receipt, err := sequence.Send(ctx, call.Call)
-	if err == nil {
-		err = contracts.CheckPaused(ctx, receipt, false)
-	}
-	if err != nil {
-		return err
-	}
-	return s.printCall(call.Call, receipt.TxHash)
+	return printControlResult(s, result, "not paused")
 }
 
 func newL1SignersCommand() *cli.Command {
@@ -157,7 +103,7 @@ func newL1SignersCommand() *cli.Command {
 				return err
 			}
 			s.printProgress("Waiting until L1 has finalized the change.")
-			return service.WaitUntil(ctx, l1PollInterval, func() error {
+			return service.WaitUntil(ctx, l1admin.PollInterval, func() error {
 				return contracts.CheckSignersFinalized(ctx, signers)
 			})
 		}),
@@ -165,20 +111,18 @@ func newL1SignersCommand() *cli.Command {
 }
 
 func changeL1Signers(ctx context.Context, s *l1Session, contracts *l1.Contracts, signers []protocol.Address) error {
-	outgoing, outgoingError := openSigners(ctx, s.command.StringSlice("old-key"))
-	progress, progressError := contracts.GetProgress(ctx, nil)
-	if err := errors.Join(outgoingError, progressError); err != nil {
-		return err
-	}
-	if protocol.AreSignersEqual(signers, progress.Signers) {
-		s.printProgress("The contracts already have these signers.")
-		return nil
-	}
-	change, err := s.SignSignerChange(ctx, progress, signers, outgoing)
+	outgoing, err := openSigners(ctx, s.command.StringSlice("old-key"))
 	if err != nil {
 		return err
 	}
-	return s.sendAndPrint(ctx, contracts.NewSignersCall(change))
+	call, receipt, err := s.ChangeSigners(ctx, contracts, signers, outgoing)
+	if err != nil {
+		return err
+	} else if receipt == nil {
+		s.printProgress("The contracts already have these signers.")
+		return nil
+	}
+	return s.printCall(call, receipt.TxHash)
 }
 
 func openSigners(ctx context.Context, paths []string) (signers []protocol.DigestSigner, err error) {

@@ -10,7 +10,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/l1"
-	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/l1admin"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -57,7 +57,7 @@ func newL1DeployCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			contracts, remainingCalls, err := l1.Deploy(ctx, s.wallet, options)
+			contracts, remainingCalls, err := l1.Deploy(ctx, s.Wallet, options)
 			switch {
 			case errors.Is(err, l1.ErrNoPortalBalance):
 				return fmt.Errorf("%w: pass --portal-balance, or attach to an existing --portal", err)
@@ -77,7 +77,6 @@ func newL1DeployCommand() *cli.Command {
 	}
 }
 
-// checkPortalFlags refuses a balance below the rollup's supply, which is known if --network is in an init directory.
 func checkPortalFlags(s *l1Session, options l1.DeployOptions) error {
 	if options.Portal != (protocol.Address{}) {
 		return cliutil.RejectFlags(s.command, "an existing portal", "portal-balance", "withdrawal-delay")
@@ -92,18 +91,7 @@ func checkPortalFlags(s *l1Session, options l1.DeployOptions) error {
 	if filepath.Ext(directory) == filepath.Ext(config.NetworkFileName) {
 		directory = filepath.Dir(directory)
 	}
-	loaded, err := deployment.Load(directory)
-	if errors.Is(err, deployment.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	supply, err := loaded.GetRollupSupply()
-	if err == nil && options.PortalBalance.Cmp(supply) < 0 {
-		return fmt.Errorf("--portal-balance is %s, but the rollup has %s: %w",
-			options.PortalBalance, supply, l1.ErrNoPortalBalance)
-	}
-	return err
+	return l1admin.CheckPortalBalance(directory, options.PortalBalance)
 }
 
 // reportRemainingCalls prints calls that need another key, such as a multisignature wallet's, and returns an error.

@@ -29,13 +29,13 @@ func newL1DeputyCommand() *cli.Command {
 			if err := s.Client.CheckChainID(ctx, s.Domain); err != nil {
 				return err
 			}
-			signature, err := s.wallet.SignDeputyConsent(ctx, module)
+			signature, err := s.Wallet.SignDeputyConsent(ctx, module)
 			if err != nil {
 				return err
 			}
-			result := map[string]any{"deputy": s.wallet.Address(), "signature": signature}
+			result := map[string]any{"deputy": s.Wallet.Address(), "signature": signature}
 			return cliutil.Print(s.command, result, func(table *cliutil.Table) {
-				table.AddRow("deputy", s.wallet.Address())
+				table.AddRow("deputy", s.Wallet.Address())
 				table.AddRow("signature", hexutil.Encode(signature[:]))
 			})
 		}),

@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/finalizer"
 	"arbiter/internal/l1"
+	"arbiter/internal/ops/l1admin"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
@@ -47,8 +48,8 @@ func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contrac
 		return fmt.Errorf("the rollup has no withdrawal or transaction %s", hash)
 	}
 	withdrawal := finalizer.SingleWithdrawal{
-		IncludedWithdrawal: included, Contracts: contracts, Rollup: rollup, Wallet: s.wallet,
-		PollInterval: l1PollInterval, ReportProgress: s.printProgress,
+		IncludedWithdrawal: included, Contracts: contracts, Rollup: rollup, Wallet: s.Wallet,
+		PollInterval: l1admin.PollInterval, ReportProgress: s.printProgress,
 	}
 	payment, err := withdrawal.Finalize(ctx)
 	if err != nil {

@@ -2,34 +2,16 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/ops/l1admin"
 	"arbiter/internal/platform/cliutil"
-	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
-
-// l1Status is the output of `l1 status` and `l1 deploy`.
-type l1Status struct {
-	Portal             protocol.Address     `json:"portal"`
-	Lockbox            protocol.Address     `json:"lockbox,omitzero"`
-	DisputeGameFactory protocol.Address     `json:"disputeGameFactory"`
-	RootRelay          protocol.Address     `json:"rootRelay"`
-	BondVault          protocol.Address     `json:"bondVault,omitzero"`
-	GameType           uint32               `json:"gameType"`
-	IsRespected        bool                 `json:"respected"`
-	IsPaused           bool                 `json:"paused"`
-	PortalBalance      protocol.Amount      `json:"portalBalance"`
-	WithdrawalDelay    config.Duration      `json:"withdrawalDelay"`
-	Problems           []protocol.L1Problem `json:"problems"`
-	l1.Progress
-	Vault *l1.VaultState `json:"vault,omitempty"`
-}
 
 func newL1StatusCommand() *cli.Command {
 	return &cli.Command{
@@ -41,7 +23,7 @@ func newL1StatusCommand() *cli.Command {
 }
 
 func printL1Status(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
-	status, err := readL1Status(ctx, contracts)
+	status, err := l1admin.ReadStatus(ctx, contracts)
 	if err != nil {
 		return err
 	}
@@ -82,28 +64,4 @@ func addProblemRows(table *cliutil.Table, problems []protocol.L1Problem) {
 	for _, problem := range problems {
 		table.AddRow("L1 problem", fmt.Sprintf("%s: %s", problem.Kind, problem.Detail))
 	}
-}
-
-func readL1Status(ctx context.Context, contracts *l1.Contracts) (l1Status, error) {
-	progress, progressError := contracts.GetProgress(ctx, nil)
-	isRespected, respectedError := contracts.IsRespected(ctx)
-	portal, portalError := contracts.GetStatus(ctx, protocol.Amount{})
-	lockbox, lockboxError := contracts.GetLockbox(ctx)
-	if err := errors.Join(progressError, respectedError, portalError, lockboxError); err != nil {
-		return l1Status{}, err
-	}
-	status := l1Status{
-		Portal: contracts.Portal.Address, Lockbox: lockbox, DisputeGameFactory: contracts.Factory.Address,
-		RootRelay: contracts.Relay.Address, BondVault: contracts.Vault.Address,
-		GameType: l1.GetGameType(contracts.Domain), IsRespected: isRespected, Progress: progress,
-		IsPaused: portal.HasProblem(protocol.L1PortalPaused), PortalBalance: portal.PortalBalance,
-		WithdrawalDelay: config.Duration(time.Duration(portal.WithdrawalDelayMs) * time.Millisecond),
-		Problems:        portal.Problems,
-	}
-	if contracts.Domain.Vault == nil {
-		return status, nil
-	}
-	vault, err := contracts.GetVaultState(ctx)
-	status.Vault = &vault
-	return status, err
 }

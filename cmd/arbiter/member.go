@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -129,10 +128,7 @@ func listMemberCertificates(command *cli.Command) ([]*x509.Certificate, error) {
 	if err := errors.Join(listError, err); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(certificates, func(certificate *x509.Certificate) bool {
-		isHolder := pki.GetName(certificate) == command.String("name") && pki.GetRole(certificate) == pki.RoleReplica
-		return !isHolder || operator.CheckRevocable(certificate) != nil
-	}), nil
+	return members.SelectRevocable(certificates, command.String("name"), operator), nil
 }
 
 // checkPinnedSigners checks the replacement of the signer of --name by added against the signers of --network, if any.

@@ -14,7 +14,6 @@ import (
 	"arbiter/internal/node/archive"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/backup"
-	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -100,10 +99,8 @@ func newRestoreCommand() *cli.Command {
 				if err != nil {
 					return err
 				}
-				options.ExtendRecord = backup.NewVaultExtender(ctx, options.Domain, contracts)
-				options.L1Roots, err = contracts.ReadRootsOfAllFactories(ctx)
-				if err != nil {
-					return fmt.Errorf("read the roots on L1: %w", err)
+				if err := options.LoadVault(ctx, contracts); err != nil {
+					return err
 				}
 			}
 			report, err := backup.Restore(ctx, options)
@@ -184,15 +181,7 @@ func loadRestoreFiles(command *cli.Command, options *backup.RestoreOptions) (err
 	if err != nil {
 		return err
 	}
-	options.ActionPaths = command.StringSlice("governance")
-	for _, path := range options.ActionPaths {
-		action, err := governance.LoadFile(path, options.Domain)
-		if err != nil {
-			return err
-		}
-		options.Actions = append(options.Actions, *action)
-	}
-	return nil
+	return options.LoadActions(command.StringSlice("governance"))
 }
 
 func addRestoreRows(table *cliutil.Table, report *backup.RestoreReport, outputPath string) {

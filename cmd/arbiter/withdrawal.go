@@ -65,7 +65,7 @@ func newWithdrawalStartCommand() *cli.Command {
 			defer cancel()
 			return startWithdrawal(ctx, command, withdrawals, signer, withdrawal.StartOptions{
 				Target: cmp.Or(target, signer.Address()), Value: protocol.Amount(amount),
-				GasLimit: command.Uint64("gas-limit"), Nonce: readNonceFlag(command),
+				GasLimit: command.Uint64("gas-limit"), Nonce: readOptionalUint(command, "nonce"),
 			})
 		}),
 	}
@@ -103,11 +103,12 @@ func newNonceFlag() cli.Flag {
 	}
 }
 
-func readNonceFlag(command *cli.Command) *uint64 {
-	if !command.IsSet("nonce") {
+// readOptionalUint returns the value of a cli.Uint64Flag, or nil if it is not set.
+func readOptionalUint(command *cli.Command, name string) *uint64 {
+	if !command.IsSet(name) {
 		return nil
 	}
-	return new(command.Uint64("nonce"))
+	return new(command.Uint64(name))
 }
 
 func newWithdrawalFlags(ownFlags ...cli.Flag) []cli.Flag {

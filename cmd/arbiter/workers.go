@@ -107,7 +107,7 @@ func replaceWorkerCredential(ctx context.Context, command *cli.Command) error {
 	defer cancel()
 	admin := replica.Admin{Addresses: found.ListVoterAddresses(), TLS: operator.NewClientConfig(pki.RoleReplica, "")}
 	certificate, err := found.ReplaceWorkerCredential(func(serial protocol.Hash) error {
-		if err := members.RetryRequest(ctx, func() error { return admin.RevokeCertificate(ctx, serial) }); err != nil {
+		if err := members.RevokeSerial(ctx, admin, serial); err != nil {
 			return fmt.Errorf("revoke certificate %s: %w", serial, err)
 		}
 		return backup.ExtendOperatorRecord(found, protocol.BridgeRecord{RevokedCertificates: []protocol.Hash{serial}})

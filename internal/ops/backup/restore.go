@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"arbiter/internal/l1"
 	"arbiter/internal/node/archive"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
@@ -64,6 +65,28 @@ type RestoreOptions struct {
 	HasNeverStarted bool
 	// OutputPath must not exist. It becomes a directory with one data directory per member.
 	OutputPath string
+}
+
+// LoadActions sets Actions and ActionPaths. It requires Domain.
+func (o *RestoreOptions) LoadActions(paths []string) error {
+	o.ActionPaths = paths
+	for _, path := range paths {
+		action, err := governance.LoadFile(path, o.Domain)
+		if err != nil {
+			return err
+		}
+		o.Actions = append(o.Actions, *action)
+	}
+	return nil
+}
+
+// LoadVault sets ExtendRecord and L1Roots. It requires Domain, and ctx must last until Restore has returned.
+func (o *RestoreOptions) LoadVault(ctx context.Context, contracts *l1.Contracts) (err error) {
+	o.ExtendRecord = NewVaultExtender(ctx, o.Domain, contracts)
+	if o.L1Roots, err = contracts.ReadRootsOfAllFactories(ctx); err != nil {
+		return fmt.Errorf("read the roots on L1: %w", err)
+	}
+	return nil
 }
 
 // RestoreReport describes a restored cluster.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )
 
@@ -18,6 +19,22 @@ func (s *Session) PrepareDeployment(ctx context.Context, options *l1.DeployOptio
 	}
 	if err == nil && s.Portal != (protocol.Address{}) {
 		err = s.checkMayAttach(ctx, options.IsTrial)
+	}
+	return err
+}
+
+// CheckPortalBalance refuses a balance below the rollup's supply, which is known if init has written directory.
+func CheckPortalBalance(directory string, balance protocol.Amount) error {
+	loaded, err := deployment.Load(directory)
+	if errors.Is(err, deployment.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	supply, err := loaded.GetRollupSupply()
+	if err == nil && balance.Cmp(supply) < 0 {
+		return fmt.Errorf("--portal-balance is %s, but the rollup has %s: %w",
+			balance, supply, l1.ErrNoPortalBalance)
 	}
 	return err
 }
@@ -86,7 +103,7 @@ func (s *Session) readClusterState(ctx context.Context, options *l1.DeployOption
 	}
 	current, configError := s.Arbiter.GetConfig(ctx)
 	changes, changesError := s.Arbiter.GetSignerChanges(ctx)
-	switch err := errors.Join(configError, changesError, CheckBridgeIsActive(summary)); {
+	switch err := errors.Join(configError, changesError, checkBridgeIsActive(summary)); {
 	case err != nil:
 		return err
 	case len(changes) == 0:

@@ -4,13 +4,33 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"arbiter/internal/l1"
 	"arbiter/protocol"
 )
 
-// SignSignerChange returns the change from the contracts' signers in progress to signers, with the signatures of
+// ChangeSigners moves the contracts to signers, with the signatures of outgoing. The receipt is nil if they already
+// have those signers.
+func (s *Session) ChangeSigners(
+	ctx context.Context, contracts *l1.Contracts, signers []protocol.Address, outgoing []protocol.DigestSigner,
+) (call l1.Call, _ *types.Receipt, _ error) {
+	progress, err := contracts.GetProgress(ctx, nil)
+	if err != nil || protocol.AreSignersEqual(signers, progress.Signers) {
+		return call, nil, err
+	}
+	change, err := s.signSignerChange(ctx, progress, signers, outgoing)
+	if err != nil {
+		return call, nil, err
+	}
+	call = contracts.NewSignersCall(change)
+	receipt, err := s.Wallet.Send(ctx, call)
+	return call, receipt, err
+}
+
+// signSignerChange returns the change from the contracts' signers in progress to signers, with the signatures of
 // outgoing.
-func (s *Session) SignSignerChange(
+func (s *Session) signSignerChange(
 	ctx context.Context, progress l1.Progress, signers []protocol.Address, outgoing []protocol.DigestSigner,
 ) (protocol.SignerChange, error) {
 	// The next version is far below those of a restored cluster, whose own changes therefore remain acceptable.

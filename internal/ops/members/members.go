@@ -63,14 +63,26 @@ func (r *Removal) Commit(
 	return current, nil
 }
 
+// SelectRevocable returns those of certificates that belong to the replica called name, and that operator may revoke.
+func SelectRevocable(certificates []*x509.Certificate, name string, operator *pki.Identity) []*x509.Certificate {
+	return slices.DeleteFunc(certificates, func(certificate *x509.Certificate) bool {
+		isHolder := pki.GetName(certificate) == name && pki.GetRole(certificate) == pki.RoleReplica
+		return !isHolder || operator.CheckRevocable(certificate) != nil
+	})
+}
+
+// RevokeSerial repeats the revocation of a certificate while its error is retryable.
+func RevokeSerial(ctx context.Context, admin replica.Admin, serial protocol.Hash) error {
+	return RetryRequest(ctx, func() error { return admin.RevokeCertificate(ctx, serial) })
+}
+
 // RevokeCertificates revokes certificates. It fails if there is none, unless the removal has revoked one.
 func RevokeCertificates(
 	ctx context.Context, admin replica.Admin, certificates []*x509.Certificate, hasRevokedCertificate bool,
 ) error {
 	for _, certificate := range certificates {
 		hasRevokedCertificate = true
-		err := RetryRequest(ctx, func() error { return admin.RevokeCertificate(ctx, pki.GetSerial(certificate)) })
-		if err != nil {
+		if err := RevokeSerial(ctx, admin, pki.GetSerial(certificate)); err != nil {
 			return err
 		}
 	}
