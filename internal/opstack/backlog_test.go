@@ -27,7 +27,7 @@ func BenchmarkBacklog(b *testing.B) {
 	defer proxy.Close()
 	proxy.SetFaults(rollupproxy.Faults{HidesEpochs: true, MaxBatchSize: 4})
 	readBacklog := func() error {
-		node := opstack.NewNode(proxy.URL, &rollup.Domain.Genesis)
+		node := opstack.Dialer{}.NewNode(proxy.URL, &rollup.Domain.Genesis)
 		defer node.Close()
 		for readCount := 0; readCount < epochCount; {
 			epochs, err := node.GetEpochs(b.Context(), protocol.Uint64(readCount+1), epochCount)

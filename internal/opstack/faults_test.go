@@ -157,7 +157,7 @@ func TestInputsAreReportedAgainAsSoonAsAGatewayStopsRefusingThem(t *testing.T) {
 	proxy, err := rollupproxy.Listen(rollup.URL, &rollup.Domain.Genesis)
 	require.NoError(t, err)
 	t.Cleanup(proxy.Close)
-	node := opstack.NewNode(proxy.URL, &rollup.Domain.Genesis)
+	node := opstack.Dialer{}.NewNode(proxy.URL, &rollup.Domain.Genesis)
 	t.Cleanup(node.Close)
 	for _, isRefused := range []bool{false, true, false} {
 		proxy.SetFaults(rollupproxy.Faults{ForbidsEpochs: isRefused})

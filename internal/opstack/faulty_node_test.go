@@ -103,7 +103,7 @@ func TestOversizedResponseIsNotRead(t *testing.T) {
 			}
 			isFullySent.Store(err == nil)
 		}))
-		node := opstack.NewNode(server.URL, nil)
+		node := opstack.Dialer{}.NewNode(server.URL, nil)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		_, err := node.GetSyncStatus(ctx)
 		cancel()

@@ -18,7 +18,7 @@ import (
 func queryScriptedNodes(t *testing.T, scripts ...string) (string, error) {
 	client := &Client{}
 	for range scripts {
-		client.nodes = append(client.nodes, NewNode("http://node.invalid", nil))
+		client.nodes = append(client.nodes, Dialer{}.NewNode("http://node.invalid", nil))
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -83,7 +83,8 @@ func TestDataIsPrunedOnceNoMajorityRetainsIt(t *testing.T) {
 
 func TestErrorNamesOnlyTheNodesThatAreDown(t *testing.T) {
 	nodes := []*Node{
-		NewNode("http://a.invalid", nil), NewNode("http://b.invalid", nil), NewNode("http://c.invalid", nil),
+		Dialer{}.NewNode("http://a.invalid", nil), Dialer{}.NewNode("http://b.invalid", nil),
+		Dialer{}.NewNode("http://c.invalid", nil),
 	}
 	_, err := QueryMajorityOf(t.Context(), nodes, func(ctx context.Context, node *Node) (int, error) {
 		if node == nodes[0] {

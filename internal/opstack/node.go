@@ -20,9 +20,6 @@ type Node struct {
 	idleReader chan *epochReader
 }
 
-// NewNode is NewNode of the zero Dialer.
-func NewNode(url string, genesis *protocol.Genesis) *Node { return Dialer{}.NewNode(url, genesis) }
-
 // Close releases the connections.
 func (n *Node) Close() { n.close() }
 

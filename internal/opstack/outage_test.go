@@ -37,7 +37,7 @@ func TestOutageThatBeginsDuringABulkReadCountsAsOneTimeoutOfIt(t *testing.T) {
 	require.NoError(t, handler.RegisterName("rollup", failing))
 	server := httptest.NewServer(handler)
 	defer server.Close()
-	node := NewNode(server.URL, &protocol.Genesis{BlocksPerEpoch: 1, BlocksPerSegment: 1})
+	node := Dialer{}.NewNode(server.URL, &protocol.Genesis{BlocksPerEpoch: 1, BlocksPerSegment: 1})
 	defer node.Close()
 	for range maxBulkFailures {
 		_, err := node.GetEpochs(t.Context(), 1, 1)

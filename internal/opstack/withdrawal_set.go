@@ -41,12 +41,6 @@ type WithdrawalCursor struct {
 	Count protocol.Uint64 `json:"count"`
 }
 
-// ProvenWithdrawal is a withdrawal with its verified proof. Nothing verifies its block number and its transaction hash.
-type ProvenWithdrawal struct {
-	IncludedWithdrawal
-	Proof Proof
-}
-
 // WithdrawalSet reads the withdrawals of one output root from nodes that it does not trust. It is safe for concurrent
 // use. After an error, open a new one, which begins with another node.
 type WithdrawalSet struct {
@@ -111,33 +105,6 @@ func (c *Client) FindWithdrawalCursor(
 		return WithdrawalCursor{}, err
 	}
 	return set.End, nil
-}
-
-// ListWithdrawals returns every withdrawal from a position up to block in the order of their nonces, and the position
-// after them. It fails if a node adds, alters or omits one, and the next call then begins with another node.
-func (c *Client) ListWithdrawals(
-	ctx context.Context, from WithdrawalCursor, block protocol.Uint64, outputRoot protocol.Hash,
-) (listed []ProvenWithdrawal, next WithdrawalCursor, err error) {
-	set, err := c.OpenWithdrawalSet(ctx, block, outputRoot)
-	if err != nil {
-		return nil, from, err
-	}
-	err = set.VisitUnverified(ctx, from, func(page []IncludedWithdrawal) error {
-		withdrawals := make([]Withdrawal, len(page))
-		for index := range page {
-			withdrawals[index] = page[index].Withdrawal
-		}
-		releases, err := set.ProveWithdrawals(ctx, 0, withdrawals)
-		for index, release := range releases {
-			proof := Proof{OutputRootProof: set.preimage, WithdrawalProof: release.Proof.WithdrawalProof}
-			listed = append(listed, ProvenWithdrawal{IncludedWithdrawal: page[index], Proof: proof})
-		}
-		return err
-	})
-	if err != nil {
-		return nil, from, err
-	}
-	return listed, set.End, nil
 }
 
 // VisitUnverified passes one withdrawal for each nonce between from and End to visit, in order. They are the chain's

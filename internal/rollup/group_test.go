@@ -14,6 +14,7 @@ import (
 
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/pki/pkitest"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/group"
@@ -99,11 +100,7 @@ func waitUntil(t *testing.T, check func() error) {
 }
 
 func (g *testGroup) issueIdentity(role pki.Role) *pki.Identity {
-	files, err := g.authority.Issue(g.t.TempDir(), "caller", role)
-	require.NoError(g.t, err)
-	identity, err := files.Load(role)
-	require.NoError(g.t, err)
-	return identity
+	return pkitest.IssueIdentity(g.t, g.authority, "caller", role)
 }
 
 func (g *testGroup) runCommand(m *member, role pki.Role, command group.Command) ([]group.NodeInfo, error) {

@@ -27,6 +27,7 @@ import (
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/pki/pkitest"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/transport"
 	"arbiter/internal/wire/codec"
@@ -154,10 +155,7 @@ func (c *testCluster) initializeNodes(clusterID protocol.Hash, nodes ...*testNod
 func (c *testCluster) addNode() *testNode {
 	name := fmt.Sprint("member-", len(c.nodes))
 	n := &testNode{cluster: c, stop: func() {}}
-	files, err := c.authority.Issue(c.TempDir(), name, pki.RoleReplica)
-	require.NoError(c, err)
-	n.identity, err = files.Load(pki.RoleReplica)
-	require.NoError(c, err)
+	n.identity = pkitest.IssueIdentity(c, c.authority, name, pki.RoleReplica)
 	n.socket = c.network.Bind()
 	n.member = membership.Member{Name: name, Address: n.socket.Address()}
 	n.settings = Options{

@@ -21,6 +21,7 @@ import (
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/pki/pkitest"
 	"arbiter/protocol"
 )
 
@@ -93,7 +94,7 @@ func serveListener(t testing.TB, listener net.Listener, options api.Options) str
 func startReplica(t testing.TB, domain *protocol.Domain) *replica.Replica {
 	listener := listenOnLoopback(t)
 	signer := protocol.GenerateSigner()
-	identity := issueIdentity(t)
+	identity := pkitest.NewIdentity(t, replicaName, pki.RoleReplica)
 	dataDir := filepath.Join(t.TempDir(), "data")
 	require.NoError(t, replica.Bootstrap(dataDir, replica.BootstrapOptions{
 		Domain: domain, ClusterID: protocol.Hash{1}, Name: replicaName,
@@ -123,16 +124,6 @@ func startReplica(t testing.TB, domain *protocol.Domain) *replica.Replica {
 		"replica is not ready",
 	)
 	return started
-}
-
-func issueIdentity(t testing.TB) *pki.Identity {
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	files, err := authority.Issue(t.TempDir(), replicaName, pki.RoleReplica)
-	require.NoError(t, err)
-	identity, err := files.Load(pki.RoleReplica)
-	require.NoError(t, err)
-	return identity
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {

@@ -28,6 +28,7 @@ import (
 	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/pki/pkitest"
 	"arbiter/internal/tournament"
 	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
@@ -162,11 +163,7 @@ func (n *testNode) issueCertificate() {
 }
 
 func (c *testCluster) issueIdentity(name string, role pki.Role) *pki.Identity {
-	files, err := c.authority.Issue(c.TempDir(), name, role)
-	require.NoError(c, err)
-	identity, err := files.Load(role)
-	require.NoError(c, err)
-	return identity
+	return pkitest.IssueIdentity(c, c.authority, name, role)
 }
 
 func (n *testNode) start() {

@@ -86,8 +86,13 @@ func (r *reader) getStored(key []byte) []byte {
 }
 
 func (r *reader) scanStored(lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	return ScanDatabase(r.getSource(), lower, upper)
+}
+
+// ScanDatabase yields the entries of source from lower up to, but without, upper. It must run under Catch.
+func ScanDatabase(source pebble.Reader, lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		iterator, err := r.getSource().NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		Abort(err)
 		defer iterator.Close()
 		for isValid := iterator.First(); isValid; isValid = iterator.Next() {

@@ -20,6 +20,7 @@ import (
 	"arbiter/internal/node/storage"
 	"arbiter/internal/ops/backup/backuptest"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/pki/pkitest"
 	"arbiter/protocol"
 )
 
@@ -33,23 +34,15 @@ type host struct {
 	stop    func()
 }
 
-func issueIdentity(t *testing.T, authority *pki.Authority, name string, role pki.Role) *pki.Identity {
-	files, err := authority.Issue(t.TempDir(), name, role)
-	require.NoError(t, err)
-	identity, err := files.Load(role)
-	require.NoError(t, err)
-	return identity
-}
-
 func startHost(t *testing.T, domain *protocol.Domain, dataDir string) *host {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	identity, operator := issueIdentity(
+	identity, operator := pkitest.IssueIdentity(
 		t,
 		authority,
 		replicaName,
 		pki.RoleReplica,
-	), issueIdentity(
+	), pkitest.IssueIdentity(
 		t,
 		authority,
 		"operator",

@@ -96,22 +96,10 @@ func (s *scratchStore) GetAll(keys [][]byte) [][]byte {
 
 // Scan implements tournament.Reader.
 func (s *scratchStore) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		if upper != nil && bytes.Compare(lower, upper) >= 0 {
-			return
-		}
-		iterator, err := s.content.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-		storage.Abort(err)
-		defer iterator.Close()
-		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-			value, err := iterator.ValueAndErr()
-			storage.Abort(err)
-			if !yield(iterator.Key(), value) {
-				return
-			}
-		}
-		storage.Abort(iterator.Error())
+	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+		return func(func(key, value []byte) bool) {}
 	}
+	return storage.ScanDatabase(s.content, lower, upper)
 }
 
 // Set implements tournament.Store.

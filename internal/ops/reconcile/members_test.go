@@ -12,6 +12,7 @@ import (
 
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/pki/pkitest"
 	"arbiter/internal/platform/transport"
 	"arbiter/internal/rollup/group/grouppb"
 )
@@ -50,14 +51,7 @@ func (g *degradedGroup) ChangeMember(ctx context.Context, member *grouppb.Member
 func serveRollupAdmin(t *testing.T, admin grouppb.AdminServer) (address string, operator *pki.Identity) {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	issueIdentity := func(name string, role pki.Role) *pki.Identity {
-		files, err := authority.Issue(t.TempDir(), name, role)
-		require.NoError(t, err)
-		identity, err := files.Load(role)
-		require.NoError(t, err)
-		return identity
-	}
-	tlsConfig := issueIdentity("running", pki.RoleRollup).NewServerConfig(pki.RoleOperator)
+	tlsConfig := pkitest.IssueIdentity(t, authority, "running", pki.RoleRollup).NewServerConfig(pki.RoleOperator)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := transport.NewServer()
@@ -65,7 +59,7 @@ func serveRollupAdmin(t *testing.T, admin grouppb.AdminServer) (address string, 
 	result := make(chan error, 1)
 	go func() { result <- server.Serve(t.Context(), listener, tlsConfig) }()
 	t.Cleanup(func() { assert.NoError(t, <-result) })
-	return listener.Addr().String(), issueIdentity("operator", pki.RoleOperator)
+	return listener.Addr().String(), pkitest.IssueIdentity(t, authority, "operator", pki.RoleOperator)
 }
 
 func TestRollupSuccessorIsAddedAfterARemovalTimesOut(t *testing.T) {

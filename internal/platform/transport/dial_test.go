@@ -12,6 +12,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/pki/pkitest"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/wire/retry"
 )
@@ -44,12 +45,7 @@ func TestDialSucceedsOnASlowPathAndAfterALostAttempt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			authority, err := pki.NewAuthority()
-			require.NoError(t, err)
-			files, err := authority.Issue(t.TempDir(), "a", pki.RoleReplica)
-			require.NoError(t, err)
-			identity, err := files.Load(pki.RoleReplica)
-			require.NoError(t, err)
+			identity := pkitest.NewIdentity(t, "a", pki.RoleReplica)
 			listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 			require.NoError(t, err)
 			var hasAccepted atomic.Bool

@@ -11,15 +11,11 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/pki/pkitest"
 )
 
 func TestIdleConnectionsEvictEachOtherButNoAuthenticatedOne(t *testing.T) {
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	files, err := authority.Issue(t.TempDir(), "a", pki.RoleReplica)
-	require.NoError(t, err)
-	identity, err := files.Load(pki.RoleReplica)
-	require.NoError(t, err)
+	identity := pkitest.NewIdentity(t, "a", pki.RoleReplica)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := NewServer()

@@ -25,6 +25,7 @@ import (
 
 	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/pki/pkitest"
 )
 
 const (
@@ -59,12 +60,7 @@ func startLimitedServer(t *testing.T) *limitedServer {
 
 func startServerWith(t *testing.T, configure func(*limitedServer)) *limitedServer {
 	t.Parallel()
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	files, err := authority.Issue(t.TempDir(), "a", pki.RoleReplica)
-	require.NoError(t, err)
-	identity, err := files.Load(pki.RoleReplica)
-	require.NoError(t, err)
+	identity := pkitest.NewIdentity(t, "a", pki.RoleReplica)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &limitedServer{
