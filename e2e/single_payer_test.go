@@ -49,8 +49,8 @@ func (h *custodianHarness) newL1Arguments(arguments ...string) []string {
 		"--keystore", string(h.GetAdminKey(deployment.UserKey).Keystore))
 }
 
-// deployAsFourthRelease creates the contracts that the fourth release's `l1 deploy` has allowed for a custodian.
-func (h *custodianHarness) deployAsFourthRelease() *l1.Contracts {
+// deployAsArbiter4 creates the contracts that the fourth version's `l1 deploy` has allowed for a custodian.
+func (h *custodianHarness) deployAsArbiter4() *l1.Contracts {
 	user, err := h.GetAdminKey(deployment.UserKey).Load()
 	require.NoError(h.t, err)
 	contracts, _, err := l1.Deploy(h.ctx, h.chain.NewWallet(user), l1.DeployOptions{
@@ -84,7 +84,7 @@ func TestPortalGetsNoRootOfADeploymentWhoseBridgesPay(t *testing.T) {
 	h := startCustodianHarness(t, settlementServices...)
 	require.Contains(t, runFailingArbiter(t, h.newL1Arguments("deploy", "--portal-balance", "10ETH")...), cause)
 
-	contracts := h.deployAsFourthRelease()
+	contracts := h.deployAsArbiter4()
 	hash := h.startWithdrawalTo(protocol.Address{1})
 	h.waitForWithdrawal(hash, withdrawal.StateReleased)
 	_, err := h.Client.GetTransitions(h.ctx, 1, protocol.MaxTransitionCount)
@@ -99,7 +99,7 @@ func TestPortalGetsNoRootOfADeploymentWhoseBridgesPay(t *testing.T) {
 
 func TestCustodianDeploymentThatHasRelayedRootsKeepsItsPortal(t *testing.T) {
 	h := startCustodianHarness(t, deployment.Node, deployment.Rollup, deployment.Proposer)
-	contracts := h.deployAsFourthRelease()
+	contracts := h.deployAsArbiter4()
 	h.waitForEvent(protocol.EventResolved, 1)
 	root, rootError := h.Client.GetRoot(h.ctx, 1)
 	require.NoError(t, rootError)
@@ -126,7 +126,7 @@ func TestCustodianDeploymentThatHasRelayedRootsKeepsItsPortal(t *testing.T) {
 // Known issue unrelayed-custodian.
 func TestCustodianDeploymentWhosePortalHasNoRootHasAPayer(t *testing.T) {
 	h := startCustodianHarness(t, deployment.Node, deployment.Rollup, deployment.Proposer)
-	h.configurePortal(h.deployAsFourthRelease().Portal.Address)
+	h.configurePortal(h.deployAsArbiter4().Portal.Address)
 	h.restartBridge()
 	h.waitForBridge(func(status bridge.Status) bool { return status.PaidOnL1 && status.Epoch >= 1 })
 	_, err := h.Client.GetTransitions(h.ctx, 1, protocol.MaxTransitionCount)
@@ -172,7 +172,7 @@ func TestSuccessorKeepsThePayerOfItsChain(t *testing.T) {
 		require.ErrorContains(t, err, "its portal pays")
 	}
 
-	// A custodian's portal from an earlier release is the chain's payer too.
+	// A custodian's portal from an earlier version is the chain's payer too.
 	h.editNetwork(func(network *config.Network) { network.Portal = protocol.Address{1} })
 	require.Contains(t, runFailingArbiter(t, newInitArguments(withBridges, t.TempDir(), "")...), "pass --l1-chain-id")
 	runArbiter(t, newInitArguments(withBridges, t.TempDir(), vaultFlags)...)
@@ -192,7 +192,7 @@ func TestSuccessorOfSeveralHostsNeedsToKnowThePayer(t *testing.T) {
 	assert.Contains(t, runFailingArbiter(t, newInitArguments(withVault)...), "omit --l1-chain-id")
 	runArbiter(t, newInitArguments(withConfig)...)
 
-	// The fourth release's manual adds the portal of a deployment with a custodian to network.toml.
+	// The fourth version's manual adds the portal of a deployment with a custodian to network.toml.
 	network := loaded.GetNetwork()
 	network.Portal = protocol.Address{1}
 	require.NoError(t, config.Save(loaded.GetNetworkPath(), "With a portal.", network))

@@ -105,7 +105,7 @@ func TestStoredBackupsOfEveryVersionRestore(t *testing.T) {
 
 func TestStoredDataOfArbiter1OpensInEveryService(t *testing.T) {
 	u := storedArbiter1.extract(t)
-	assert.Contains(t, u.runFailingUpgrade(), "second release")
+	assert.Contains(t, u.runFailingUpgrade(), "second version")
 	// These are the only new settings without which a service does not work.
 	network := u.GetNetwork()
 	added, err := toml.Marshal(node.RootCheckConfig{RollupURLs: network.GetRollupURLs(), Signers: network.Signers})

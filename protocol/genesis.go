@@ -144,7 +144,7 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("proverSharePercent is %d, expected 0 to 99 so that self-elimination costs money",
 			g.ProverSharePercent)
 	case g.RuleVersion > LatestRuleVersion:
-		return fmt.Errorf("ruleVersion is %d, but this release supports at most %d", g.RuleVersion, LatestRuleVersion)
+		return fmt.Errorf("ruleVersion is %d, but this program supports at most %d", g.RuleVersion, LatestRuleVersion)
 	}
 	parameters := g.GetInitialParameters()
 	if g.RuleVersion >= RuleVersion2 {

@@ -41,7 +41,7 @@ func TestCombinedActionMatchesGenericEIP712AndSurvivesEncoding(t *testing.T) {
 	require.Equal(t, action, decoded.Governance)
 }
 
-// During a rolling upgrade, a replica of the previous release would fail on such a log entry.
+// During a rolling upgrade, a replica of the previous version would fail on such a log entry.
 func TestVersion2ActionWithTheCombinedEncodingIsMalformed(t *testing.T) {
 	const flagsOffset = 1 + len(protocol.Address{}) + len(protocol.Signature{}) + 8
 	const emptyCombinedSize = 1 + 4 + 4 + 4

@@ -86,7 +86,7 @@ func newChaosCommand() *cli.Command {
 			},
 			&cli.StringFlag{
 				Name: "upgrade-from", Destination: &options.OldBinary, TakesFile: true,
-				Usage: "start with the previous release's arbiter `PROGRAM`, and upgrade one process at a time",
+				Usage: "start with the previous version's arbiter `PROGRAM`, and upgrade one process at a time",
 			},
 			&cli.StringFlag{
 				Name:        "history",

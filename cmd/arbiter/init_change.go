@@ -33,7 +33,7 @@ func newChangeFlags() []cli.Flag {
 		},
 		&cli.BoolFlag{
 			Name: "upgrade", Category: category,
-			Usage: "add the keys, certificates and settings that an earlier release did not generate",
+			Usage: "add the keys, certificates and settings that an earlier version did not generate",
 		},
 	)
 }

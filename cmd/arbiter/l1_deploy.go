@@ -23,7 +23,7 @@ func newL1DeployCommand() *cli.Command {
 		Usage: "deploy the vault, the root relay and a portal, or attach them to --portal",
 		Description: "Start the replicas first, and pass admin/l1-owner.json as --keystore.\n" +
 			"Running it again resumes an interrupted run, updates who may pause the portal and how, continues the\n" +
-			"roots after an upgrade of the portal, and replaces the root relay of the second release.",
+			"roots after an upgrade of the portal, and replaces the root relay of the second version.",
 		Flags: newL1Flags(2*time.Hour, cliutil.NewKeyFlags(
 			cliutil.NewTextFlag("portal-balance",
 				"`AMOUNT` that --keystore pays into a new portal: all ETH that exists on the rollup",

@@ -88,7 +88,7 @@ func fetchPayers(
 	if unknownCount > 0 && summary.Bridge.Version >= minRestoredVersion {
 		return nil, fmt.Errorf("the earlier deployment's restore can have lost releases of the bridges at %v, which "+
 			"do not answer with its genesis: start each, or add --from-bridge with its own configuration file, and "+
-			"with every other bridge's if one has an earlier release. If its record is lost, or if you pass one whose "+
+			"with every other bridge's if one has an earlier version. If its record is lost, or if you pass one whose "+
 			"key is shared or no longer listed, remove its URL from that deployment's network.toml", unreachableURLs)
 	}
 	payers.bridges = append(payers.bridges, make([]*Status, unknownCount)...)

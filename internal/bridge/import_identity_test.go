@@ -37,7 +37,7 @@ func setRecordSigner(t *testing.T, s *store, signer protocol.Address) {
 	}))
 }
 
-// createStoppedRecord returns a data directory. With a zero signer, it is that of an earlier release.
+// createStoppedRecord returns a data directory. With a zero signer, it is that of an earlier version.
 func createStoppedRecord(t *testing.T, signer protocol.Address, hold time.Duration, numbers ...uint64) string {
 	dataDir := t.TempDir()
 	err := withRepairedStore(t.Context(), vfs.Default, dataDir, protocol.Hash{},
@@ -62,8 +62,8 @@ func TestImportTakesNoOtherRecordForThatOfASilentBridge(t *testing.T) {
 		"the running bridge's":        {runningSigner, []protocol.Address{runningSigner}, false},
 		"two copies":                  {runningSigner, []protocol.Address{runningSigner, runningSigner}, false},
 		"a retired bridge's":          {runningSigner, []protocol.Address{{3}}, false},
-		"one of an earlier release":   {protocol.Address{}, []protocol.Address{{}}, false},
-		"each of an earlier release":  {protocol.Address{}, []protocol.Address{{}, {}}, true},
+		"one of an earlier version":   {protocol.Address{}, []protocol.Address{{}}, false},
+		"each of an earlier version":  {protocol.Address{}, []protocol.Address{{}, {}}, true},
 		"one from before the upgrade": {runningSigner, []protocol.Address{{}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {

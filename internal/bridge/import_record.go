@@ -194,7 +194,7 @@ func (r stoppedRecords) visitRemaining(visit func([]Release) error) error {
 }
 
 // countDistinctBridges returns a lower bound of the number of bridges that have one of the records or of statuses.
-// A record counts only if its key is in listedKeys, or if it is from a release that recorded none. Such a record can
+// A record counts only if its key is in listedKeys, or if it is from a version that recorded none. Such a record can
 // belong to any bridge that answers, so it counts only together with other records.
 func (r stoppedRecords) countDistinctBridges(statuses []*Status, listedKeys []protocol.Address) int {
 	var addresses []protocol.Address

@@ -92,7 +92,7 @@ func TestPauseFollowsEachNewLockbox(t *testing.T) {
 }
 
 func TestStoredPauseCallIsDetectedAndRepaired(t *testing.T) {
-	for name, isArbiter4 := range map[string]bool{"fourth release": true, "custom call": false} {
+	for name, isArbiter4 := range map[string]bool{"fourth version": true, "custom call": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startStackFixture(t)
 			ctx := f.chain.Context

@@ -13,7 +13,7 @@ var ErrBridgesPay = errors.New("the deployment has a custodian, so its bridges p
 	"would pay them again: to pay on L1, create the chain's deployment with `arbiter init --l1-chain-id --l1-url`")
 
 // CheckPortalPays returns ErrBridgesPay for a deployment with a custodian, unless portal already has one of its roots.
-// Only the fourth release and earlier ones can have relayed that root.
+// Only the fourth version and earlier ones can have relayed that root.
 func (c *Client) CheckPortalPays(ctx context.Context, domain *protocol.Domain, portal protocol.Address) error {
 	if domain.Vault != nil {
 		return nil

@@ -145,7 +145,7 @@ func (d *deployer) deploySuccessor(ctx context.Context, contracts *Contracts) (*
 		return contracts.withRelay(last), nil
 	}
 	if !last.isChained {
-		return nil, fmt.Errorf("the root relay of the second release cannot follow the portal to factory %s: "+
+		return nil, fmt.Errorf("the root relay of the second version cannot follow the portal to factory %s: "+
 			"upgrade every replica and relayer first", factory)
 	}
 	successor, err := d.createContract(ctx, d.Domain.GenesisHash, successorArtifact,

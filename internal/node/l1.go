@@ -62,6 +62,6 @@ func checkPortalPays(domain *protocol.Domain, getStatus func() *protocol.L1Statu
 		return nil
 	}
 	return protocol.Errorf(protocol.ReasonUnauthorized,
-		"%v. If an earlier release has relayed its roots, set portal and a working l1_url in each replica",
+		"%v. If an earlier version has relayed its roots, set portal and a working l1_url in each replica",
 		l1.ErrBridgesPay)
 }

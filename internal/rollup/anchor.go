@@ -35,7 +35,7 @@ func (s *store) checkContinuation() error {
 		return err
 	}
 	if shape == "" {
-		return errors.New("start this release once with the former genesis file")
+		return errors.New("start this version once with the former genesis file")
 	}
 	if shape != formatShape(genesis) {
 		return fmt.Errorf("the chain has %s, the genesis file has %s", shape, formatShape(genesis))

@@ -47,7 +47,7 @@ func computeChainHash(genesisHash protocol.Hash, config *ChainConfig) protocol.H
 }
 
 // migrateDirectory prepares a directory with an older format or another genesis. It changes nothing that an earlier
-// release reads, so that release can still use the directory after a refusal or a crash.
+// version reads, so that version can still use the directory after a refusal or a crash.
 func migrateDirectory(fs vfs.FS, settings *Config, domain *protocol.Domain, stored datadir.Pin) (err error) {
 	directory := string(settings.DataDir)
 	store, err := openStore(fs, directory, &domain.Genesis, &settings.Chain)

@@ -55,7 +55,7 @@ func (m *Machine) checkRuleVersion(version protocol.Uint64) error {
 func checkVersionSupported(version protocol.Uint64) error {
 	if version > protocol.LatestRuleVersion {
 		return protocol.Errorf(protocol.ReasonRuleVersion,
-			"the cluster uses rule version %d, but this release supports at most version %d; upgrade it",
+			"the cluster uses rule version %d, but this program supports at most version %d; upgrade it",
 			version, protocol.LatestRuleVersion)
 	}
 	return nil

@@ -1,7 +1,7 @@
 // Package bench implements the commands run, age and strategies of arbiter-bench.
 //
 // The binary under test (--arbiter) writes the deployment with its own init, so run and compare can also measure the
-// second release. --work-dir selects the disk under test. Progress goes to standard error. CPU and memory figures come
+// previous version. --work-dir selects the disk under test. Progress goes to standard error. CPU and memory figures come
 // from /proc, and are 0 on other systems than Linux.
 //
 // # The attack
@@ -85,7 +85,7 @@
 //
 // A run that needs proofs also reports timeTable, for its last round. Package timetable defines its fields. It comes
 // from what each executor serves at /tasks and /tasks/workers on its metrics port, so it needs no list of workers. For
-// a release without those routes it has only the delay, the floor and the CPU time. Its times count from the first
+// a version without those routes it has only the delay, the floor and the CPU time. Its times count from the first
 // deadline, or with --validity from the last seal.
 //
 //   - floorMs: the least delay that the cost model of --proof-profile permits on all fleetSlots. The fewest proofs that

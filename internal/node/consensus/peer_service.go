@@ -269,7 +269,7 @@ func (d *dependencies) checkPeerVersion(name string, supported peerapi.MaxRuleVe
 	if err != nil || supported.Get() >= d.options.MinPeerRuleVersion {
 		return err
 	}
-	err = newRecoveringError(fmt.Sprintf("%q runs release %d, which cannot run beside the release of %q: upgrade "+
+	err = newRecoveringError(fmt.Sprintf("%q runs version %d, which cannot run beside the version of %q: upgrade "+
 		"every replica to release %d first, or stop all of them and upgrade them together",
 		name, supported.Get(), d.options.Name, d.options.MinPeerRuleVersion))
 	if d.outdatedPeerError.CompareAndSwap(nil, &err) {
@@ -282,7 +282,7 @@ func (d *dependencies) checkPeerVersion(name string, supported peerapi.MaxRuleVe
 func CheckRuleVersion(name string, supported peerapi.MaxRuleVersion, required protocol.Uint64) error {
 	if supported.Get() < required {
 		return protocol.Errorf(protocol.ReasonRuleVersion,
-			"the cluster is at rule version %d, but the release of %q supports only version %d: upgrade it",
+			"the cluster is at rule version %d, but the version of %q supports only version %d: upgrade it",
 			required, name, supported.Get())
 	}
 	return nil

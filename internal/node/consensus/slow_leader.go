@@ -310,7 +310,7 @@ func (d *slowLeaderDetector) isEarlierVersion(id uint64) bool {
 }
 
 // isStalledBesideEarlierVersion reports whether the leader must hand over by itself, because its own probe is late,
-// and a voter with a much faster disk runs a release that never complains.
+// and a voter with a much faster disk runs a version that never complains.
 func (d *slowLeaderDetector) isStalledBesideEarlierVersion() bool {
 	latency := d.prober.getLatency(d.node.id)
 	return latency >= delayLimit && slices.ContainsFunc(d.node.getApplied().Members.VoterIDs, func(id uint64) bool {

@@ -173,7 +173,7 @@ func (a Admin) connect(ctx context.Context, address string) adminConnection {
 	defer cancel()
 	_, err = adminpb.NewAdminClient(connection).ListMembers(callContext, &adminpb.ListMembersRequest{})
 	if status.Code(err) == codes.Unimplemented {
-		err = errors.New("the replica runs an earlier release: upgrade it, or use that release's arbiter command")
+		err = errors.New("the replica runs an earlier version: upgrade it, or use that version's arbiter command")
 	}
 	return adminConnection{address, connection, err}
 }

@@ -35,7 +35,7 @@ func (r *Replica) RegisterMetrics(registry prometheus.Registerer) {
 	addGauge("is_leader", "1 on the leader, and 0 on other replicas.", func() uint64 { return toNumber(r.IsLeader()) })
 	addGauge("disk_full", "1 while writes wait for free space.", func() uint64 { return toNumber(directory.IsFull()) })
 	addGauge("rule_version", "Rule version in force.", func() uint64 { return uint64(getState().RuleVersion) })
-	addGauge("max_rule_version", "Highest rule version that this release supports.",
+	addGauge("max_rule_version", "Highest rule version that this program supports.",
 		func() uint64 { return uint64(r.options.MaxRuleVersion) })
 	addGauge("last_recovery_timestamp_seconds", "Unix time of the last recovery from the peers, or 0.",
 		func() uint64 { return toUnixSeconds(directory.Manifest().RecoveredAt) })

@@ -308,7 +308,7 @@ func TestUpgradedVoterLeavesAnOutdatedMajorityUnharmed(t *testing.T) {
 		upgraded := cluster.nodes[0]
 		upgraded.start()
 		require.Never(t, func() bool { return upgraded.GetStatus().Ready }, 10*time.Second, pollInterval)
-		require.Contains(t, upgraded.GetStatus().Detail, "runs release 2, which cannot run beside")
+		require.Contains(t, upgraded.GetStatus().Detail, "runs version 2, which cannot run beside")
 		for _, n := range cluster.nodes[1:] {
 			require.EqualValues(t, protocol.RuleVersion2, n.readSummary().RuleVersion)
 		}

@@ -162,7 +162,7 @@ func decodeVersioned(payload []byte, maxVersion int, target any) error {
 		return err
 	}
 	if header.Version < 1 || header.Version > maxVersion {
-		return fmt.Errorf("format version is %d, but this release reads up to version %d", header.Version, maxVersion)
+		return fmt.Errorf("format version is %d, but this program reads up to version %d", header.Version, maxVersion)
 	}
 	return json.Unmarshal(payload, target)
 }

@@ -71,7 +71,7 @@ func TestDirectoryRecognizesUntrustedContent(t *testing.T) {
 				if manifest.Marker.BirthTimeNs == 0 && test.expected == nil {
 					t.Skip("the file system records no birth times")
 				}
-				if !hasBirthTime { // As the first release wrote it.
+				if !hasBirthTime { // As the first version wrote it.
 					manifest.Marker.BirthTimeNs, manifest.Marker.ContentBirthTimeNs = 0, 0
 					require.NoError(t, f.directory.saveManifest(manifest))
 				}

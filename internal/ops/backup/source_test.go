@@ -22,7 +22,7 @@ func TestReplayRefusesAFutureRuleVersion(t *testing.T) {
 	entries := []decodedEntry{encodeEntry(1, upgrade)}
 	s := &source{domain: domain, state: newScratchStore(t)}
 	err := storage.Catch(func() { s.replayLog(slices.Values(entries), newClusterRecord(t), false) })
-	require.ErrorContains(t, err, "this release supports at most")
+	require.ErrorContains(t, err, "this program supports at most")
 }
 
 func TestReplayRevokesTheCertificateOfARemovedMember(t *testing.T) {

@@ -100,7 +100,7 @@ func newRemovalStep(instance *Instance) Step {
 }
 
 func (d *Deployment) listUpgradeSteps() []Step {
-	hostsStep := Step{Title: "On one host at a time, install this release with the instances' directories, " +
+	hostsStep := Step{Title: "On one host at a time, install this version with the instances' directories, " +
 		"and restart every service: " + strings.Join(listHosts(d.Instances), ", ")}
 	historyStep := Step{
 		Title:    "Complete the upgrade, and install any updated file. Do not repeat the steps above",

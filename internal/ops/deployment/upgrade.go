@@ -33,7 +33,7 @@ func deleteEqualKey(before, after table, key string) {
 }
 
 var errArbiter1Directory = errors.New(
-	"the directory is from the first release: run the second release's arbiter init --upgrade first")
+	"the directory is from the first version: run the second version's arbiter init --upgrade first")
 
 // Upgrade adds the settings and certificates that this version generates to a deployment of arbiter 2 or later.
 func (d *Deployment) Upgrade() (*Change, error) {

@@ -88,7 +88,7 @@ func TestUpgradeAddsTheWorkerDirectory(t *testing.T) {
 		return d.AddInstance(Executor, "d.example")
 	})
 	require.NoError(t, err)
-	assert.False(t, d.HasWorkerDirectory(), "the executors may still run a release without worker_listen")
+	assert.False(t, d.HasWorkerDirectory(), "the executors may still run a version without worker_listen")
 	d, change, err := Edit(d.Directory, "init", (*Deployment).Upgrade)
 	require.NoError(t, err)
 	assert.Contains(t, change.Updated, "worker/config.toml")

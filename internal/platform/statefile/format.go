@@ -45,7 +45,7 @@ func UnwrapJSON(content []byte, maxVersion int) ([]byte, error) {
 		return nil, fmt.Errorf("%w: the checksum does not match", ErrDamaged)
 	}
 	if version > maxVersion {
-		return nil, fmt.Errorf("format version is %d, but this release reads up to version %d", version, maxVersion)
+		return nil, fmt.Errorf("format version is %d, but this program reads up to version %d", version, maxVersion)
 	}
 	_, members, _ := bytes.Cut(body, []byte(","))
 	if value, isWrapped := bytes.CutPrefix(members, []byte(valuePrefix)); isWrapped {

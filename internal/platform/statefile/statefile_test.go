@@ -94,7 +94,7 @@ func TestPoliciesForUnusableFiles(t *testing.T) {
 	require.NoError(t, err)
 	for content, expectedError := range map[string]string{
 		`{"epoch":7,"note":1}`: "; delete it",
-		string(newer):          "read state: format version is 3, but this release reads up to version 2",
+		string(newer):          "read state: format version is 3, but this program reads up to version 2",
 	} {
 		for _, policy := range []Policy{Refuse, RecoverFromPeers, Recompute} {
 			var log bytes.Buffer

@@ -45,7 +45,7 @@ type History struct {
 	SlotCount int
 	// SleepTime is the result of CountSleepAsCPUTime.
 	SleepTime time.Duration
-	// HasRecords is false for a release without task records, whose samples have only ProcessCPUTime.
+	// HasRecords is false for a version without task records, whose samples have only ProcessCPUTime.
 	HasRecords bool
 	Records    []tasklog.Record
 	Samples    []Sample
@@ -167,7 +167,7 @@ func (p *poller) readSample(ctx context.Context) (Sample, error) {
 	start := time.Now()
 	snapshot, err := tasklog.Fetch(ctx, p.history.Address, p.addedCount)
 	if err != nil && !p.history.HasRecords {
-		return p.readEarlierRelease(ctx)
+		return p.readEarlierVersion(ctx)
 	} else if err != nil {
 		return Sample{}, err
 	}
@@ -184,8 +184,8 @@ func (p *poller) readSample(ctx context.Context) (Sample, error) {
 	return Sample{Counters: snapshot.Counters}, nil
 }
 
-// readEarlierRelease lets a release without task records be the baseline of a comparison.
-func (p *poller) readEarlierRelease(ctx context.Context) (sample Sample, err error) {
+// readEarlierVersion lets a version without task records be the baseline of a comparison.
+func (p *poller) readEarlierVersion(ctx context.Context) (sample Sample, err error) {
 	if p.history.SlotCount == 0 {
 		slotCount, _ := p.readMetric(ctx, "arbiter_executor_slots")
 		p.history.SlotCount = int(slotCount)

@@ -23,7 +23,7 @@ import (
 type object = map[string]any
 
 const apiDescription = "The JSON-RPC API of an arbiter replica, over HTTP POST and WebSocket. Branch on an error's " +
-	"data.reason. Later releases can add methods, fields and values, such as states and reasons."
+	"data.reason. Later versions can add methods, fields and values, such as states and reasons."
 
 func main() {
 	if len(os.Args) != 2 {
