@@ -37,7 +37,9 @@ spoil a certificate for L1. The cost is that one payer reads at most five pages 
 **Wrong guess.** The first run of the benchmark showed no harm. Its statement was false, because the list had a deposit, so no voter signed.
 
 Left: the vault's payout certificates still have a quota of 20 requests a second, which an anonymous client can use up if there are more
-payout counts than the key's cache holds. We did not run that.
+payout counts than the key's cache holds. `TestRequestsForOldPayoutCountsDoNotDelayANewOne` later showed it in simulated time: behind 40
+such requests, a new count waits for over a second. An exemption for the latest count would not cover a relayer that is more than one batch
+behind, and refusing old counts would change the API, so it remains the known issue vault-quota.
 
 ## Other attempts on statements
 

@@ -94,8 +94,20 @@ and test packages, both of which tests use. The first 120 pairs of `duplicates` 
 few of under 15 lines. A comparison of all functions by 5-grams of tokens found one family, the readers of metrics in tests, and one copied
 loop. Its other pairs are mostly tests that share a few lines of set-up. So 3,000 lines could come only from removing features or checks.
 
-`cmd/arbiter` keeps flags, prompts, tables and the building of requests from flags. The procedures of `restore` and of the vault commands
-were being changed at the time, and were not moved.
+A later pass moved the vault's commands, the portal's pause and signers, the drafts and submissions of governance, `status` and `join` out of
+`cmd/arbiter`, which keeps flags, prompts, tables and the building of requests from flags. It searched again. `deadcode -test` and `unused` found
+nothing. A search for names that occur once found one more function that only tests call. A comparison by 3-grams of tokens found one
+copied scan of a database, one copied TLS wrapper, and nine copies of a test's certificate.
+
+| subject | added | removed |
+|---|---|---|
+| logic out of `cmd/` | 719 | 531 |
+| [one rule for the holds](automatic-payment.md) | 97 | 44 |
+| copies | 110 | 146 |
+| "version" for the software, and "release" for a payment | 51 | 51 |
+| total | 977 | 772 |
+
+So the restructuring has added about 2,400 lines in all.
 
 ## The earlier reproductions
 

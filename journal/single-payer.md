@@ -40,6 +40,10 @@ signs if its own L1 node shows that the portal has a root of the deployment. Thi
 exception admits no new deployment. "Or the list has no release" was considered as a second exception, and dropped: it brings
 back the race with a bridge.
 
+A deployment that upgrades before its portal has a root therefore has no payer: its bridges have recorded the portal, and its voters sign
+nothing for it. Either remedy could pay twice, so that is the known issue unrelayed-custodian, with the test
+`TestCustodianDeploymentWhosePortalHasNoRootHasAPayer`.
+
 What such a portal can already pay again, nothing can take back. The changelog says to fund it.
 
 Removed: the command's poll of the bridges, its count of releases, the finalizer's `portal` and its required

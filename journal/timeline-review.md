@@ -55,5 +55,4 @@ A worker's short host name stays public, because the timeline has to name the ma
 
 ## Not done
 
-With a portal there is no last payment (known issue portal-payment). A replica would need each epoch's withdrawals and a scan of L1,
-and would keep the epoch open through a hold of seven days.
+With a portal there was no last payment. [timeline-portal-payment.md](timeline-portal-payment.md) has the later solution.

@@ -79,6 +79,5 @@ the other three together. No run failed.
 
 ## Not done
 
-- With a portal there is no last payment, because finalizers have no port that a replica could ask.
 - The recorder's effect on a scheduler with 8,000 slots is computed from the benchmark above, and was not measured in a whole run.
 - The Grafana dashboard's queries run in Prometheus's engine on real metrics. Grafana itself has not loaded the file.

@@ -9,7 +9,7 @@ import {RootRelay} from "./RootRelay.sol";
 /// @dev The factory clones this contract. A clone appends its immutable arguments to the calldata of every call:
 /// creator (20 bytes), root claim (32), L1 head (32), extra data, and the length of all this (2). The extra data is the
 /// L2 block number (32) and the creation time (4), which costs 6,120 gas as code and would cost 110,000 as storage.
-/// A relay of release 2 omits the time, and its games store it.
+/// A relay of version 2 omits the time, and its games store it.
 contract ArbiterGame {
     enum GameStatus {
         IN_PROGRESS,

@@ -4,7 +4,7 @@ pragma solidity ^0.8.28;
 import {IDisputeGameFactory, IOptimismPortal} from "./OpStack.sol";
 import {RootChain} from "./RootChain.sol";
 
-/// @dev The RootRelay of release 2, which does not check that a root was computed from the previous one.
+/// @dev The RootRelay of version 2, which does not check that a root was computed from the previous one.
 interface IUnchainedRelay {
     struct CertifiedRoot {
         uint64 epoch;
@@ -22,7 +22,7 @@ interface IUnchainedRelay {
     function verifyCertificate(bytes32 structHash, bytes[] calldata signatures) external view;
 }
 
-/// @title Continues the roots of a release 2 relay as a chain.
+/// @title Continues the roots of a version 2 relay as a chain.
 /// @notice The factory accepts the games of only one relay, so the replaced one stops in the block in which the factory
 /// selects this one's game. It keeps the signers, because the vault is bound to it.
 contract ReplacementRelay is RootChain {
