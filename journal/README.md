@@ -136,6 +136,7 @@ at the time of its writing. For today's behaviour, read the [manual](../docs/REA
 - [host-replacement](host-replacement.md): Replacing a lost or stolen host in few commands.
 - [retired-releases](retired-releases.md): Removing the code that only let the first three releases run beside this one.
 - [timeline](timeline.md): Recording why an epoch was late.
+- [timeline-portal-payment](timeline-portal-payment.md): The last payment through a portal, and a stuck finalizer.
 - [timeline-review](timeline-review.md): A review of the timelines.
 - [dashboard-queries](dashboard-queries.md): Drawing a claim tree that an attacker has flooded.
 - [dashboard-timeline](dashboard-timeline.md): Timelines, the fleet and stale data on the dashboard.

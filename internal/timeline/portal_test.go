@@ -74,7 +74,8 @@ func TestOnlyOutagesDelayAPortalsPayment(t *testing.T) {
 		},
 		"the portal needs no bridge and no majority": {
 			[]Outage{
-				newOutage(ServiceBridge, "", holdEndMs, 25*second), newOutage(ServiceMajority, "", holdEndMs, 25*second),
+				newOutage(ServiceBridge, "", holdEndMs, 25*second),
+				newOutage(ServiceMajority, "", holdEndMs, 25*second),
 			},
 			[]Cause{},
 		},

@@ -1,8 +1,8 @@
 // Package bench implements the commands run, age and strategies of arbiter-bench.
 //
 // The binary under test (--arbiter) writes the deployment with its own init, so run and compare can also measure the
-// previous version. --work-dir selects the disk under test. Progress goes to standard error. CPU and memory figures come
-// from /proc, and are 0 on other systems than Linux.
+// previous version. --work-dir selects the disk under test. Progress goes to standard error. CPU and memory figures
+// come from /proc, and are 0 on other systems than Linux.
 //
 // # The attack
 //

@@ -46,8 +46,8 @@ func (r *roleLimiter) getLimiter(caller *x509.Certificate) *callerLimiter {
 
 func (r *roleLimiter) listOptions(inner credentials.TransportCredentials) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.Creds(limitingCredentials{inner, r.getLimiter, connectionSize}), grpc.ChainUnaryInterceptor(r.interceptCall),
-		grpc.MaxHeaderListSize(maxHeaderSize),
+		grpc.Creds(limitingCredentials{inner, r.getLimiter, connectionSize}),
+		grpc.ChainUnaryInterceptor(r.interceptCall), grpc.MaxHeaderListSize(maxHeaderSize),
 	}
 }
 
