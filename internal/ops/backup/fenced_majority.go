@@ -25,7 +25,9 @@ func (s *source) listLaterSignerSets(report *RestoreReport) []protocol.SignerSet
 
 // checkOldMajoritiesAreFenced returns an error if fences on a majority of NewVoters, which is all that the first start
 // requires, can leave a majority of the lost cluster without one. That cluster's voters may differ from the source's.
-func (p *RestorePlan) checkOldMajoritiesAreFenced(d *deployment.Deployment, laterSets []protocol.SignerSet) error {
+func (p *RestorePlan) checkOldMajoritiesAreFenced(
+	d *deployment.Deployment, laterSets []protocol.SignerSet, isArchive bool,
+) error {
 	voterCount := max(len(p.OldVoters), countVoters(d))
 	for _, set := range laterSets {
 		voterCount = max(voterCount, len(set.Signers))
@@ -34,14 +36,23 @@ func (p *RestorePlan) checkOldMajoritiesAreFenced(d *deployment.Deployment, late
 	if err := checkFenceCount(fenceCount, voterCount); err != nil || len(laterSets) == 0 {
 		return err
 	}
-	// The host of a retired key has a fence too, which stops none of the latest voters.
-	latest := laterSets[len(laterSets)-1].Signers
-	others := governance.Subtract(listSigners(p.NewVoters), latest)
-	if len(others) == len(p.NewVoters) {
-		return nil // The keys in latest can't sign for the restored cluster.
+	err := p.checkSignersAreFenced(laterSets[len(laterSets)-1].Signers)
+	if err == nil && isArchive {
+		// An approved change that an archive lacks has most likely never been applied.
+		err = p.checkSignersAreFenced(listSigners(p.OldVoters))
 	}
-	retiredCount := len(others) - len(governance.Subtract(others, p.listOldSigners()))
-	return checkFenceCount(max(fenceCount-retiredCount, 0), len(latest))
+	return err
+}
+
+// checkSignersAreFenced takes signers for those of the lost cluster. The host of any other old key has a fence too,
+// which stops none of them.
+func (p *RestorePlan) checkSignersAreFenced(signers []protocol.Address) error {
+	others := governance.Subtract(listSigners(p.NewVoters), signers)
+	if len(others) == len(p.NewVoters) {
+		return nil // The keys in signers can't sign for the restored cluster.
+	}
+	otherHostCount := len(others) - len(governance.Subtract(others, p.listOldSigners()))
+	return checkFenceCount(max(protocol.Majority(len(p.NewVoters))-otherHostCount, 0), len(signers))
 }
 
 func checkFenceCount(fenceCount, voterCount int) error {

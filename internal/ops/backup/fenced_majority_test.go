@@ -1,12 +1,17 @@
 package backup_test
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/replica"
+	"arbiter/internal/node/storage"
 	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )
@@ -21,11 +26,32 @@ func newVoters(names string) (voters []replica.Member) {
 	return voters
 }
 
+// archiveDirectory returns the URL of an archive with the state of a data directory.
+func archiveDirectory(t *testing.T, dataDir string, clusterID protocol.Hash) string {
+	directory, err := storage.OpenDirectory(vfs.Default, dataDir)
+	require.NoError(t, err)
+	defer directory.Close()
+	store, err := directory.OpenStore()
+	require.NoError(t, err)
+	defer store.Close()
+	var exported bytes.Buffer
+	manifest, root := directory.Manifest(), t.TempDir()
+	require.NoError(t, store.Export(&exported, manifest.GenesisHash))
+	snapshot, err := storage.ReadSnapshotHeader(bytes.NewReader(exported.Bytes()))
+	require.NoError(t, err)
+	path := filepath.Join(root, manifest.GenesisHash.Hex(), clusterID.Hex(), "snapshots",
+		fmt.Sprintf("%020d-%d", snapshot.Position.Index, snapshot.Position.Term))
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, exported.Bytes(), 0o600))
+	return "file://" + root
+}
+
 // fenceCase names sets of voters as newVoters does.
 type fenceCase struct {
 	source, deployed, members string
 	approved                  []string
 	keepsSigners, isRefused   bool
+	isArchive                 bool
 }
 
 func (c fenceCase) runRestore(t *testing.T) error {
@@ -36,6 +62,9 @@ func (c fenceCase) runRestore(t *testing.T) error {
 	require.NoError(t, replica.Bootstrap(options.SourcePath, replica.BootstrapOptions{
 		Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: "a", Members: newVoters(c.source),
 	}))
+	if c.isArchive {
+		options.SourcePath = archiveDirectory(t, options.SourcePath, protocol.Hash{1})
+	}
 	options.Deployment.Instances = nil
 	for _, voter := range newVoters(c.deployed) {
 		options.Deployment.Instances = append(options.Deployment.Instances,
@@ -69,6 +98,12 @@ func TestRestoreKeepsKeysOnlyIfItFencesEveryOldMajority(t *testing.T) {
 		"one new key":              {source: "abc", approved: []string{"abcd", "abd"}, members: "abx"},
 		"new keys":                 {source: "abc", deployed: "vwxyz", approved: []string{"abcde"}, members: "xyz"},
 		"erased hosts":             {source: "abc", deployed: "abcde", keepsSigners: true},
+
+		"archive":                 {source: "abc", isArchive: true},
+		"archive before a growth": {source: "abc", approved: []string{"abcd"}, isArchive: true},
+		"archive before a replacement": {
+			source: "abc", approved: []string{"abcd", "abd"}, members: "abd", isArchive: true, isRefused: true,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			err := test.runRestore(t)

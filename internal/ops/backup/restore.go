@@ -175,7 +175,8 @@ func restoreThrough(ctx context.Context, state *scratchStore, options RestoreOpt
 	}
 	report.RequiresOldHosts = !options.KeepsSigners && plan.keepsSignerMajority()
 	if report.RequiresOldHosts {
-		if err := plan.checkOldMajoritiesAreFenced(options.Deployment, old.listLaterSignerSets(&report)); err != nil {
+		laterSets := old.listLaterSignerSets(&report)
+		if err := plan.checkOldMajoritiesAreFenced(options.Deployment, laterSets, report.Archive != nil); err != nil {
 			return RestoreReport{}, err
 		}
 	}
