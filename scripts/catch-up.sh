@@ -6,14 +6,13 @@
 #
 # Each run prints one line of JSON. RUNS lists the percentages of the state that the voter lacks. With the suffix "kill",
 # its process is killed once it has received half of that. With "down", it starts with the whole state, and is down while
-# the others commit that much log, in deposits. ITEMS is the size of the state in KB, and CONGESTION_CONTROL that of the
-# hosts' TCP. It needs Linux, iproute2, curl, jq, and 20 GB in TMPDIR.
+# the others commit a deposit for each such item. ITEMS is the size of the state in KB, and CONGESTION_CONTROL that of
+# the hosts' TCP. It needs Linux, iproute2, curl, jq, and 20 GB in TMPDIR.
 set -euo pipefail
 
 # shellcheck source=scripts/capped-deployment.sh
 source "$(dirname "$0")/capped-deployment.sh"
 item_count=${ITEMS:-5000000}
-deposit_size=160
 hosts=(192.0.2.1 192.0.2.2 192.0.2.3)
 
 get_data_directory() { echo "$deployment/hosts/${hosts[$1 - 1]}/node-$1/data"; }
@@ -40,8 +39,8 @@ stop_writes() {
 # measure_run PERCENT[kill|down] replaces the deployment, because a voter's peers remember how far it has come.
 measure_run() {
 	local lacking_count=$((item_count * ${1%%[a-z]*} / 100))
-	local omitted_count=$lacking_count
-	if [[ $1 == *down ]]; then omitted_count=0; fi
+	local omitted_count=$lacking_count item_size=1000
+	if [[ $1 == *down ]]; then omitted_count=0 item_size=160; fi
 	rm -rf "${deployment:?}"/*
 	arbiter init --dir "$deployment" "${hosts[@]/#/--hosts=}" >"$output_directory/set-up.log" 2>&1
 	for number in 1 2 3; do
@@ -55,7 +54,7 @@ measure_run() {
 		start_instance node-3
 		wait_until_ready node-3
 		stop_instance node-3
-		catchup write --count $((lacking_count * 1000 / deposit_size)) "$deployment" "https://${hosts[0]}:7400"
+		catchup write --count "$lacking_count" "$deployment" "https://${hosts[0]}:7400"
 	fi
 	sleep 15 # The voters verify their states, and compact their logs.
 	start_writes before
@@ -78,10 +77,10 @@ measure_run() {
 	local elapsed_ms=$(((${EPOCHREALTIME/[.,]/} - start_microseconds) / 1000))
 	stop_writes
 	jq -cn --slurpfile before "$output_directory/before.json" --slurpfile during "$output_directory/during.json" "{
-		run: \"$1\", lackingMB: $((lacking_count / 1000)), readyMs: $elapsed_ms,
+		run: \"$1\", lackingMB: $((lacking_count * item_size / 1000000)), readyMs: $elapsed_ms,
 		receivedMB: $((($(read_byte_count rx) - received_before) / 1000000)),
 		sentMB: $((($(read_byte_count tx) - sent_before) / 1000000)),
-		percentOfLink: $((lacking_count * 1000 * 8 * 100 / 500000 / elapsed_ms)),
+		percentOfLink: $((lacking_count * item_size * 8 * 100 / 500000 / elapsed_ms)),
 		writesBefore: \$before[0], writesDuring: \$during[0]}"
 	for name in node-{1,2,3}; do stop_instance "$name"; done
 }

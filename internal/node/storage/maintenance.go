@@ -3,8 +3,6 @@ package storage
 import (
 	"context"
 	"time"
-
-	"arbiter/internal/node/storage/raftlog"
 )
 
 const (
@@ -15,9 +13,6 @@ const (
 	compactionDeleteCount = 50_000
 	// maxRetainedSegments bounds the log that is kept for a peer which never catches up, to 4 GiB.
 	maxRetainedSegments = 256
-	// minEntryWeight is the least size with which an entry counts toward Retention.AbsentVoterFraction. It stands for the
-	// entry's memory and the fixed cost of its replay.
-	minEntryWeight = 4 << 10
 )
 
 // Retention is how much of the applied log is kept, so that a lagging follower needs no snapshot.
@@ -49,6 +44,8 @@ type maintainer struct {
 	sweptSegment uint64
 	// keptSegmentCount compacted segments hold bodies of the state.
 	keptSegmentCount int
+	// writeCount is that of the state at this pass, and absentWriteCount at the first with the present absentIndex.
+	writeCount, absentWriteCount, absentIndex uint64
 	// scrubKey is where scrub continues, once scrubAt has passed.
 	scrubKey []byte
 	scrubAt  time.Time
@@ -79,6 +76,7 @@ func (s *Store) Maintain(ctx context.Context, retention Retention) error {
 func (m *maintainer) runPass(ctx context.Context) {
 	m.stateMutex.Lock()
 	index := m.state.position.Index
+	m.writeCount = m.state.writeCount
 	isBusy := m.state.writtenSize >= flushSize
 	isFlushDue := isBusy || index-m.flushedIndex >= uint64(m.retention.EntryCount) ||
 		time.Since(m.flushedAt) >= flushInterval
@@ -109,18 +107,6 @@ func (m *maintainer) runPass(ctx context.Context) {
 // RetainEntriesAfter keeps the entries after index from compaction, until the next call. 0 retains none.
 func (s *Store) RetainEntriesAfter(index uint64) { s.retainedIndex.Store(index) }
 
-// RetainEntriesForAbsentVoter is RetainEntriesAfter within the limit of Retention.AbsentVoterFraction.
-func (s *Store) RetainEntriesForAbsentVoter(index uint64) { s.absentVoterIndex.Store(index) }
-
-// isReplayFaster reports whether the entries after index are within Retention.AbsentVoterFraction.
-func (m *maintainer) isReplayFaster(index uint64) bool {
-	stateSize := m.db.pebble.Metrics().Total().TablesSize + int64(m.keptSegmentCount)*raftlog.SegmentSize
-	lastIndex, _ := m.Log.LastIndex()
-	segmentCount := m.Log.CountSegmentsAfter(index)
-	logSize := max(segmentCount*raftlog.SegmentSize, (lastIndex-index)*minEntryWeight)
-	return segmentCount <= m.segmentLimit && float64(logSize) <= float64(stateSize)*m.retention.AbsentVoterFraction
-}
-
 func (m *maintainer) compactLog() {
 	m.readersMutex.Lock()
 	isExporting := m.exportCount > 0
@@ -134,9 +120,7 @@ func (m *maintainer) compactLog() {
 	if retainedIndex != 0 && m.Log.CountSegmentsAfter(retainedIndex) <= m.segmentLimit {
 		index = min(index, retainedIndex)
 	}
-	if absentIndex := m.absentVoterIndex.Load(); absentIndex != 0 && absentIndex < index && m.isReplayFaster(absentIndex) {
-		index = absentIndex
-	}
+	index = m.limitForAbsentVoter(index)
 	m.flushedIndexes = append(m.flushedIndexes, index)
 	if len(m.flushedIndexes) > m.retention.PassCount {
 		Abort(m.Log.Compact(min(index, m.flushedIndexes[0]), m.retention.EntryCount))

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/storage/raftlog"
 )
 
 func TestLogIsKeptForAPeerOnlyUpToTheSegmentLimit(t *testing.T) {
@@ -38,15 +40,21 @@ func TestLogIsKeptForAnAbsentVoterInProportionToTheState(t *testing.T) {
 	}
 	lastIndex, _ := f.store.Log.LastIndex()
 	f.store.RetainEntriesForAbsentVoter(lastIndex - 3)
-	for _, stateSegmentCount := range []int{48, 47} {
+	const maxWriteCount = 3 * raftlog.SegmentSize / writeWeight
+	for name, test := range map[string]struct {
+		stateSegmentCount         int
+		writeCount, expectedIndex uint64
+	}{
+		"at the limits":   {48, maxWriteCount, lastIndex - 3},
+		"too much log":    {47, 0, lastIndex},
+		"too many writes": {48, 2 * maxWriteCount, lastIndex},
+	} {
 		m := maintainer{
-			Store: f.store, retention: Retention{PassCount: 1, AbsentVoterFraction: 1.0 / 16},
-			segmentLimit: maxRetainedSegments, flushedIndex: lastIndex, keptSegmentCount: stateSegmentCount,
+			Store: f.store, retention: DefaultRetention, segmentLimit: maxRetainedSegments,
+			keptSegmentCount: test.stateSegmentCount, writeCount: 10 * maxWriteCount,
 		}
-		for range 2 {
-			require.NoError(t, Catch(m.compactLog))
-		}
-		firstIndex, _ := f.store.Log.FirstIndex()
-		require.Equal(t, stateSegmentCount == 48, firstIndex == lastIndex-2, stateSegmentCount)
+		m.limitForAbsentVoter(lastIndex)
+		m.writeCount += test.writeCount
+		require.Equal(t, test.expectedIndex, m.limitForAbsentVoter(lastIndex), name)
 	}
 }

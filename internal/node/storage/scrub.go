@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/wire/codec"
 )
 
 // startupVerifySize bounds the time that verifyTables adds to a restart. Only tests change it.
@@ -74,7 +76,11 @@ func (r *reader) verifyBodies(ctx context.Context, concurrency int) error {
 	}
 	err := Catch(func() {
 		var references [][]byte
-		for _, stored := range r.scanStored([]byte{prefixState}, []byte{prefixState + 1}) {
+		keys, hasBodies := r.findBodyKeyRange()
+		if !hasBodies {
+			return
+		}
+		for _, stored := range r.scanStored(keys.lower, keys.upper) {
 			if ctx.Err() != nil {
 				return
 			}
@@ -89,6 +95,24 @@ func (r *reader) verifyBodies(ctx context.Context, concurrency int) error {
 		startVerifier(references)
 	})
 	return errors.Join(err, verifiers.Wait())
+}
+
+// findBodyKeyRange covers every reference to a body. The rest of the state, which grows without end, needs no scan.
+func (r *reader) findBodyKeyRange() (keys keyRange, hasBodies bool) {
+	var lowest, highest []byte
+	for _, list := range r.scanStored([]byte{prefixBodies}, []byte{prefixBodies + 1}) {
+		for decoder := codec.NewDecoder(list); decoder.HasRemaining(); hasBodies = true {
+			var key []byte
+			decoder.Elements(&key, 1)
+			if !hasBodies || bytes.Compare(key, lowest) < 0 {
+				lowest = bytes.Clone(key)
+			}
+			if bytes.Compare(key, highest) > 0 {
+				highest = bytes.Clone(key)
+			}
+		}
+	}
+	return keyRange{toStateKey(lowest), append(toStateKey(highest), 0)}, hasBodies
 }
 
 // verifyTables checks the newest maxSize bytes of tables on disk. A scan can find their blocks in the cache instead.

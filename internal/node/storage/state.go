@@ -27,6 +27,8 @@ type State struct {
 	position Position
 	// writtenSize and deleteCount grow until maintenance flushes and compacts Pebble.
 	writtenSize, deleteCount int
+	// writeCount is the number of keys that have been set or deleted since the store was opened.
+	writeCount uint64
 
 	// entryData is the extent of the data of the entry that is being applied.
 	entryData raftlog.Extent
@@ -88,6 +90,7 @@ func newBodiesKey(segment, index uint64) []byte {
 // Set implements tournament.Store.
 func (s *State) Set(key, value []byte) {
 	s.hasher.AddSet(key, value)
+	s.writeCount++
 	setTagged(s.batch, key, tagInline, value)
 }
 
@@ -99,6 +102,7 @@ func (s *State) SetBodyAt(key, encoded []byte, offset int) {
 	}
 	start := s.entryData.Offset + uint64(offset)
 	checksum := s.hasher.AddBody(key, encoded)
+	s.writeCount++
 	reference := record.EncodeIntegers(s.entryData.Segment, start, uint64(len(encoded)), checksum)
 	setTagged(s.batch, key, tagReference, reference)
 	s.bodyKeys.Elements(&key, 1)
@@ -108,6 +112,7 @@ func (s *State) SetBodyAt(key, encoded []byte, offset int) {
 func (s *State) Delete(key []byte) {
 	s.hasher.AddDelete(key)
 	s.deleteCount++
+	s.writeCount++
 	Abort(s.batch.Delete(toStateKey(key), nil))
 }
 

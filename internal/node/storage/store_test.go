@@ -197,6 +197,29 @@ func TestVerifyStateFindsADamagedBodyInACompactedSegment(t *testing.T) {
 	require.ErrorIs(t, f.store.VerifyState(t.Context()), ErrDamaged)
 }
 
+func TestBodyKeyRangeHasEveryReference(t *testing.T) {
+	f, data := newFixture(t), []byte("a signed proposal")
+	listKeys := func() (keys []string) {
+		require.NoError(t, f.store.readSnapshot(func(r *reader) {
+			if found, hasBodies := r.findBodyKeyRange(); hasBodies {
+				for key := range r.scanStored(found.lower, found.upper) {
+					keys = append(keys, string(key[1:]))
+				}
+			}
+		}))
+		return keys
+	}
+	f.commit(nil, func(state *State) {
+		state.Set([]byte("a"), data)
+		state.Set([]byte("z"), data)
+	})
+	require.Empty(t, listKeys())
+	for _, key := range []string{"n", "m", "nn"} {
+		f.commit(data, func(state *State) { state.SetBodyAt([]byte(key), data[1:], 1) })
+	}
+	require.Equal(t, []string{"m", "n", "nn"}, listKeys())
+}
+
 func TestVerifyStateFindsADamagedTableBeyondTheLimitOfOpenStore(t *testing.T) {
 	defer func(size uint64) { startupVerifySize = size }(startupVerifySize)
 	startupVerifySize = 0
