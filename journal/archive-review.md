@@ -47,8 +47,8 @@ confirmed again 22 s after that start.
   has both the key and the credentials. A majority would have to sign a hash of the content, and the state hash covers only writes.
 - By reading, the restore takes the signers of a certificate, and the first governors of a genesis without any, from the archive
   itself. The restored voters check both against their own configuration.
-- By reading, one segment from a voter whose state has diverged makes a restore report a fork until the next snapshot.
-- By reading, the voters don't read their objects back. Only a rehearsal finds a damaged one.
+- By reading, one segment from a voter whose state has diverged makes a restore report a fork until the next snapshot, and the voters
+  don't read their objects back. [Both were fixed later](bugs/archive-2.md).
 - Two voters that write the same segment at once also meet SeaweedFS's lock. The winner continues the archive. The loser
   probably explains one follower's age of 1.1 s, and logs a warning if all voters stop together.
 - A rolled-back cluster still replaces the lost history once it passes its end. The manual now says to move that history away.

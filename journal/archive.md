@@ -115,3 +115,22 @@ signed files and the handling of a directory's uncommitted second all stay, and 
 restore's own replay of committed entries, and KD4: a revocation made without the directory of `init` is in the archive, which
 `TestArchiveKeepsARevocationMadeOutsideTheDeploymentDirectory` checks in place of the expected failure. Without an archive that loss
 is the limit KD34, and `ArbiterNoArchive` fires. restore-3 needs epochs that were lost long enough to be pruned, so only a backup has it.
+
+A second pass went through each special case of the restore, and deleted none:
+
+| Special case | Why it stays |
+|---|---|
+| A data directory's uncommitted second (`tail.go`, `--committed-only`) | Only that source needs it. The released manual offers it, and it is the newest source whenever a disk survives or the archive was behind. |
+| The operator's record, `--governance`, `--applied`, `--pending` | They cover a backup, and an archive whose store was down during a revocation. A restore can't tell how far an archive was behind. |
+| The bridges' records, the pause without one, the vault's payouts | A payment in the last second is irreversible. |
+| `--signer`, `--member`, the checkpoints of recorded roots, `--trust-unlinked-roots` | They apply only to roots and voters after the source, so a current archive rarely needs them, and a backup often. |
+| The fences and `restored-signers.json` | They stop old hosts that return, whatever the source. |
+
+| Known issue | With a current archive |
+|---|---|
+| restore-3 | It does not occur. |
+| migration-1 | It does not occur, [since a change of the check](bugs/migration-1.md). |
+| runbooks-3, successors-1, imports-1, holds-4, KD34 | Only for what happened in the last second, or for a release that a bridge never listed. |
+| KJ29 | A forged record can still add payouts after the archive's end. |
+| KD6 | Unchanged: it concerns the old hosts. |
+| majority-contact | Unchanged: it concerns a restart, not a restore. |

@@ -17,6 +17,7 @@ import (
 
 	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/platform/clocktest"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 
@@ -194,14 +195,30 @@ func TestTwoCopiesOfARecordOfAnEarlierVersionCountOnce(t *testing.T) {
 	knownissue.ExpectFailure(t, bridgeCount == 2, "one record counts for two bridges")
 }
 
-// The silent bridge has paid a second release after the copy was taken. Known issue imports-1.
-func TestImportRefusesAnOutdatedCopyOfARecord(t *testing.T) {
+// serveBesideASilentBridge returns the network of a bridge that has paid release 1, and of one that does not answer.
+func serveBesideASilentBridge(t *testing.T) config.Network {
 	unavailable := httptest.NewServer(rpc.NewServer())
 	t.Cleanup(unavailable.Close)
 	running := recordReleases(t, openTestStore(t, vfs.NewMem()), 0, 1)
 	setRecordSigner(t, running.store, runningSigner)
 	network := serveRecord(t, running)
 	network.BridgeURLs = []string{unavailable.URL}
+	return network
+}
+
+// The silent bridge can have paid a release that a rollback has lost. Known issue imports-1.
+func TestImportAfterARollbackNeedsEveryBridge(t *testing.T) {
+	network, arbiter := serveBesideASilentBridge(t), newRestoredArbiter(t, 1)
+	_, err := listImportedHashes(t, NewDeploymentSource(arbiter, network))
+	require.ErrorContains(t, err, network.BridgeURLs[0])
+	arbiter.control.Version = 1 // Unlike a restore, a rollback leaves no trace.
+	_, err = listImportedHashes(t, NewDeploymentSource(arbiter, network))
+	knownissue.ExpectFailure(t, err == nil, "the import succeeds without a bridge's answer or record")
+}
+
+// The silent bridge has paid a second release after the copy was taken. Known issue successors-1.
+func TestImportRefusesAnOutdatedCopyOfARecord(t *testing.T) {
+	network := serveBesideASilentBridge(t)
 	importRecord := func(numbers ...uint64) ([]protocol.Hash, error) {
 		dataDir := createStoppedRecord(t, stoppedSigner, 0, numbers...)
 		return listImportedHashes(t, NewDeploymentSource(newRestoredArbiter(t, 1), network, dataDir))

@@ -17,3 +17,5 @@ without the fix.
 **Attempts and limits.** Learners and followers still count toward the majority of a peer that is ahead, because that
 peer may know of their promotion. A first draft excluded those that were not ahead themselves. By reading, three of five
 voters would then never have elected a leader if two of them had missed the promotion of one of the two.
+`TestLearnerThatIsAheadIsNoMajorityContact` is expected to fail. A fix needs each peer to report whether it is a voter in its own
+membership, which is a change of the start's safety rule and of the ping, and was not attempted so close to a release.

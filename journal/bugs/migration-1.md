@@ -16,3 +16,7 @@ because it would refuse the documented restore after a completed replacement.
 **Cost and limits.** A source from before a reduction from five voters to three now needs new signers, and so can a growth to five
 that was planned but never applied. The check takes the last approved replacement to be complete, and can't see a change that none of
 its inputs has.
+
+**With an archive** the source shows which changes were applied, so the check also covers the source's own voters. It still covers the last
+approved set, because the archive may have been behind. An unfinished replacement then needs new signers.
+`TestRestoreFencesTheVotersBeforeAnUnappliedReplacement` is expected to fail for the other sources.

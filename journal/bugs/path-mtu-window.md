@@ -18,3 +18,9 @@ the padding.
 under a flood on a slow link. Stopping only the clock would have let one host stop settlement. A black hole that affects only
 jumbo frames is noticed up to 2 s later. One that affects only a bulk connection, and not its path, lasts until gRPC's
 keepalive replaces that connection, after up to 20 s.
+
+**Closed later.** A test that was written to show those two limits failed to: the leader was replaced 0.47 s after the followers had
+forwarded a large proposal. The [probes](../slow-leader.md) now travel on the bulk connection, and compare the leader with the others, which
+removes the objection above. `TestLeaderThatReceivesNoLargeProposalIsReplacedInTime` requires the replacement within 1 s for both
+packet sizes. The probes of a follower stall only once it has forwarded a proposal, so a client's failover comes first. Earlier releases
+answer no probes, and keep the old limits until they are upgraded.
