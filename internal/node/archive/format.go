@@ -53,7 +53,7 @@ type head struct {
 	Version   int           `json:"version"`
 	ClusterID protocol.Hash `json:"clusterId"`
 	Last      entryID       `json:"last"`
-	// WrittenAt is the writer's wall-clock time. Only reports use it.
+	// WrittenAt is the writer's wall-clock time. Reports show it, and a writer recognizes a head by it.
 	WrittenAt time.Time `json:"writtenAt"`
 	// LogSize is the total size of all segments so far, including pruned ones.
 	LogSize int64 `json:"logSize"`
@@ -135,7 +135,7 @@ func (s clusterStore) readHead(ctx context.Context) (head, error) {
 
 // putSegment writes a head if entries is empty.
 func (s clusterStore) putSegment(ctx context.Context, key string, header head, entries []*raftpb.Entry) error {
-	header.ClusterID, header.WrittenAt = s.clusterID, time.Now().UTC()
+	header.ClusterID, header.WrittenAt = s.clusterID, cmp.Or(header.WrittenAt, time.Now()).UTC()
 	return s.writeObject(ctx, key, func(output io.Writer) error { return encodeSegment(output, header, entries) })
 }
 

@@ -39,6 +39,7 @@ func (w *logWriter) findEnd(ctx context.Context, cluster clusterStore, view View
 	if err != nil && !errors.Is(err, record.ErrDamaged) {
 		return head{}, false, err
 	}
+	w.observeHead(stored)
 	if end, isUsable, err := w.resolveEnd(ctx, cluster, view, stored); isUsable || err != nil {
 		return end, end.Last.Index == stored.Last.Index, err
 	}

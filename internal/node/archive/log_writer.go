@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,8 @@ const (
 	leaderDelay   = 175 * time.Millisecond
 	followerDelay = 500 * time.Millisecond
 	// backlogDelay is how long a follower leaves the next segment to a writer with a backlog. If the store's bandwidth
-	// is the limit, a second copy would only slow that writer.
+	// is the limit, a second copy would only slow that writer. It is multiplied by the rank, because two followers can
+	// yield to each other.
 	backlogDelay  = 3 * time.Second
 	retryInterval = 250 * time.Millisecond
 	// A leader reports a rollback once the archive has been ahead of it for rollbackDelay. A deposed leader is behind
@@ -52,9 +54,10 @@ type logWriter struct {
 	hasBacklog bool
 	// behindSince is zero unless the last pass has returned errRolledBack.
 	behindSince time.Time
-	// seenIndex is that of the last known head. seenAt is when it was first read, or zero if this voter wrote it.
-	seenIndex uint64
-	seenAt    time.Time
+	// knownHeadTimes identify the last heads that this voter has queued or read, by their WrittenAt.
+	knownHeadTimes []time.Time
+	// otherBacklogAt is when the last head of another writer was first read, or zero if that had no backlog.
+	otherBacklogAt time.Time
 }
 
 type headUpdate struct {
@@ -111,11 +114,29 @@ func (w *logWriter) writeHeads(ctx context.Context) {
 }
 
 func (w *logWriter) queueHead(cluster clusterStore, next head) {
+	next.WrittenAt = time.Now()
+	w.rememberHead(next)
 	select {
 	case <-w.heads:
 	default:
 	}
 	w.heads <- headUpdate{cluster, next}
+}
+
+func (w *logWriter) rememberHead(known head) {
+	const maxCount = 16
+	w.knownHeadTimes = append(w.knownHeadTimes[max(0, len(w.knownHeadTimes)-maxCount+1):], known.WrittenAt)
+}
+
+// observeHead notices another writer, also one that is behind this voter's own segments.
+func (w *logWriter) observeHead(stored head) {
+	if slices.ContainsFunc(w.knownHeadTimes, stored.WrittenAt.Equal) {
+		return
+	}
+	w.rememberHead(stored)
+	if w.otherBacklogAt = (time.Time{}); stored.HasBacklog {
+		w.otherBacklogAt = time.Now()
+	}
 }
 
 func getDelay(view View) time.Duration {
@@ -139,16 +160,13 @@ func (w *logWriter) extendArchive(ctx context.Context, view View, delay time.Dur
 		return w.extendUploadedSnapshot(ctx, cluster, view)
 	}
 	w.recordHead(current, view)
-	if current.Last.Index != w.seenIndex {
-		w.seenIndex, w.seenAt = current.Last.Index, time.Now()
-	}
 	switch {
 	case w.lag.getAge() < delay, current.Last.Index >= view.Position.Index:
 		if !isStored && current.Last.Index <= view.Position.Index {
 			w.queueHead(cluster, current)
 		}
 		return nil
-	case delay == followerDelay && current.HasBacklog && time.Since(w.seenAt) < backlogDelay:
+	case delay == followerDelay && time.Since(w.otherBacklogAt) < time.Duration(view.Rank)*backlogDelay:
 		service.Sleep(ctx, retryInterval)
 		return nil
 	}
@@ -158,7 +176,6 @@ func (w *logWriter) extendArchive(ctx context.Context, view View, delay time.Dur
 	w.own.base = entryID{}
 	w.queueHead(cluster, w.own.last)
 	w.recordHead(w.own.last, view)
-	w.seenIndex, w.seenAt = w.own.last.Last.Index, time.Time{}
 	return nil
 }
 

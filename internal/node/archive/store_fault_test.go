@@ -209,3 +209,32 @@ func TestDirectoryCanBeListedDuringUploads(t *testing.T) {
 	require.NoError(t, <-done)
 	require.NoError(t, listErr)
 }
+
+// The other writer is behind this follower's own segments, as it is about every second time.
+func TestFollowerWithABacklogYieldsToAnotherWriter(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		c := newTestCluster(t, t.TempDir(), 1)
+		c.writeArchive(time.Second, "")
+		root, err := openStore(t.Context(), "file://"+c.directory, false)
+		require.NoError(t, err)
+		defer root.bucket.Close()
+		cluster := root.selectCluster(testGenesisHash, c.machine.clusterID)
+		other, err := cluster.readHead(t.Context())
+		require.NoError(t, err)
+		follower, _ := c.startVoter(1, 0)
+		c.appendFor(time.Second, "")
+		waitForIdleWriters()
+		ownIndex := follower.GetArchivedIndex()
+		require.Greater(t, ownIndex, other.Last.Index)
+
+		other.HasBacklog = true
+		for range 2 * backlogDelay / time.Second {
+			other.WrittenAt = time.Now()
+			require.NoError(t, cluster.putSegment(t.Context(), headKey, other, nil))
+			c.appendFor(time.Second, "")
+		}
+		require.Equal(t, ownIndex, follower.GetArchivedIndex())
+		time.Sleep(backlogDelay + time.Second)
+		c.requireComplete()
+	})
+}
