@@ -62,8 +62,8 @@ Wrong first guesses, each now with a test:
 | 16,000 of 115 KB | directory | 1,814 | 1,747 us | **3.09 s**, and rising |
 
 SeaweedFS ran on the same four cores, which explains most of its cost. **The target is missed above about 50 MB/s to that store,
-and 170 MB/s to a directory.** One writer uploads one segment of 16 MB at a time. Parallel uploads are the next step, and were not
-tried. With a backlog, the followers would upload the same entries again, so they now leave it to its writer for 3 s. One run each
+and 170 MB/s to a directory.** One writer uploads one segment of 16 MB at a time. [Larger segments](#the-lag-under-a-flood) have
+since raised both rates. With a backlog, the followers would upload the same entries again, so they now leave it to its writer for 3 s. One run each
 showed no clear gain on these saturated cores: 1,611 against 1,380 writes a second, but 110 against 141 MB archived by the end.
 
 Nine runs with SeaweedFS archived nothing and were discarded. In its first seconds that server stalls larger uploads while it
@@ -76,6 +76,56 @@ sockets in /tmp.
 | 12,000 entries of the combined attack, from a store 80 ms from the voters and local to the command | 1.9 s |
 | 100,000 proposals, 232 MB, all from the log: directory; SeaweedFS | 3.1 and 2.6 s; 3.3 and 4.0 s |
 | 13,000 large proposals, 1.5 GB, all from the log in a directory | 5.8 s |
+
+## The lag under a flood
+
+**Limit.** By its profile, the writer needs 1.1 ms of CPU time for each MB to a directory. To S3 it needs 2.4 ms: 0.8 for the SHA-256 of an
+endpoint without TLS, 0.6 to read the log, and the rest in copies and sockets. So 200 MB/s take a quarter or half of a core. SeaweedFS
+took 11 ms for each MB, so it needs 2.2 cores for that rate, and cannot reach it on three cores that the voters and the load fill.
+
+Three causes were ours:
+
+1. One upload of at most 16 MB ran at a time, with a poll interval and a read of `head` before each. Its rate was bound by latency.
+2. A follower that had written one segment followed its own segments from then on, and never yielded again. A listing showed every entry
+   stored twice or three times, exactly when the store was the limit.
+3. Each segment was first copied into a buffer of its size, which was a fifth of the writer's CPU time.
+
+| Option for 1 | |
+|---|---|
+| Several segments in flight | A crash leaves a later segment without an earlier one. The restore could not tell that from a lost object without a new format. Not built. |
+| Compression | The flood is hashes. Not built. |
+| **A segment holds a second of the last upload's rate, from 16 to 96 MB, in concurrent parts** | An object still appears at once. A failed upload returns to 16 MB, so an outage costs no more reads than before. |
+
+The writer alone, fed 200 MB/s of 115 KB entries for 8 s. The store is a mock of S3 that answers after 20 ms, and takes 80 MB/s on each
+connection. The machine was shared, and its load average was above 70.
+
+| Writer | Archived, MB/s | Largest age |
+|---|---|---|
+| segments of 16 MB | 56 | 5.8 s, and rising |
+| up to 96 MB, five parts at once | 179; 182 | 0.98; 1.00 s |
+| **up to 96 MB, twelve parts at once** | 188; 192 | **0.66; 0.64 s** |
+| the same, to a directory | 196 | 0.23 s |
+
+Three voters, `arbiter-bench compare --phases large` and the store together on three cores, which other jobs used too. The load reached
+only 70-150 MB/s there, so **200 MB/s was not measured with real voters**. The last column has the largest age on any voter.
+
+| Store | Writer | Load, MB/s | Largest age |
+|---|---|---|---|
+| directory | before | 68; 114; 152 | 1.9; 1.8; 1.5 s |
+| | larger segments, without the copy | 84; 113 | 0.69; 0.53 s |
+| the mock | before | 137 | 8.0 s, at 37 MB/s |
+| | larger segments | 137 | 4.6 s, at about 100 MB/s |
+| | and followers yield | 144 | 4.1 s |
+| | and twelve parts | 134 | 4.1 s |
+| SeaweedFS | before | 77 | 13.8 s |
+| | larger segments | 95; 124 | 8.7; 7.3 s, with each entry stored twice |
+| | and followers yield | 128 | 6.4 s, at 55 MB/s |
+
+**With an object store on saturated cores the target is still missed.** The writer got a quarter of a core there, and needs more.
+
+**Wrong guesses.** A buffer of 4 MB in place of 256 KB, to save hand-overs to the S3 client's goroutine, changed nothing (4.2 against 4.1 s).
+Twelve parts seemed useless too, until the writer ran without the load beside it. One run with SeaweedFS archived nothing, because it began
+within that server's slow start.
 
 ## Restores in the checked history
 

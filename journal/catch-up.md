@@ -128,6 +128,50 @@ Pebble's two scans, 19% in the fingerprints, and 8% in verifying the tables. Thr
 The log already has the last 10 s and the last 20,000 entries, so a gap of 50 MB needs a comparison only if its entries average under 2.5 KB. A voter
 that was down for that many entries of ordinary traffic is back a few seconds later than the link allows. The target stays missed.
 
+## Why the log did not serve a small gap
+
+The last paragraph above is wrong. The 20,000 entries were kept only as far as they fit one segment of 16 MB, and a peer's need counted only
+while it answered pings. So after 10 s, any gap above 16 MB needed a comparison. The benchmark's gap can never come from a log, because it
+installs two different states.
+
+| | cost | for 5 GB |
+|---|---|---|
+| a comparison | 1.5 s a GB of state | 7.6 s |
+| the verification at a start, before a replay | 1.0 s a GB of state, on one core | 5 s |
+| a replay | 25-40 us a command, or the link | 50 MB are 0.8 s of 2 KB proposals, but 312,000 deposits |
+
+So more log alone would have gained little. Two changes followed.
+
+**The verification reads the state once.** It checked every table, and then scanned every pair for references to the log. The lists by which
+segments are reclaimed already name those keys, so the scan now covers only their range. `BenchmarkVerification`, for 1 GB, alternately: 937 and
+1,049 ms before, 445 and 494 ms after. The part that remains runs on half of the cores, while the scan ran on one. A lookup for each listed key was
+rejected by estimate: it is slower than the scan for a state that is mostly bodies.
+
+**The peers keep the log for a voter that is down,** up to a sixteenth of the state's size. A cluster without an absent voter keeps no more than
+before, so its restarts scan no more log. The index is in memory, and a peer that restarts forgets it.
+
+The first version counted only bytes. It served 312,000 deposits from the log, but their replay alone took 12 s, and its limit would have
+allowed six times as many. Each write to the state now counts as 512 bytes, which at 5 GB allows 610,000 writes or 312 MB.
+
+`RUNS=1down scripts/catch-up.sh` takes a voter down while the others commit. All runs had three cores, which other jobs shared, at a load
+average of 160-290. **They show which path is taken, and their times can't be compared with each other or with those above.**
+
+| the voter lacks | code | path | verification, s | ready after, s | received and sent, MB |
+|---|---|---|---|---|---|
+| 312,000 deposits | before | comparison | | 117 | 176, 90 |
+| | the first version | log | 8.1 | 20 | 81, 3 |
+| 50,000 deposits | before | log | 36 | 43 | 19, 4 |
+| | now | log | 12 | 19 | 15, 2 |
+
+The 117 s are probably starved-catch-up. By the first table, 50 MB of proposals now take about 2.3 s of verification on one core, or 0.6 s on
+four, and 0.8 s of replay. That was not measured, because the script submits only deposits. **The time is still not proportional to the gap,
+and 80% of the link is missed.** A voter would have to vote before it has verified its state, which [KD24](bugs/KD24.md) rules out, or replay
+during the verification without acknowledging. Cheaper digests were not built: a stored digest of each range is a new format, and a suspect
+disk would still be read whole.
+
+starved-catch-up stays open. `TestPacedStreamFillsTheLinkToAStarvedReceiver` gets 2.8% of the link, and is expected to fail. Only the kernel's
+round trip can tell a scheduler's delay from a queue, and gRPC does not expose a stream's socket.
+
 ## Not done
 
 A damaged base is discarded whole, although most of it may be intact. Every timed run had its data in memory, so a cold disk is

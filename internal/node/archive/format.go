@@ -136,7 +136,8 @@ func (s clusterStore) readHead(ctx context.Context) (head, error) {
 // putSegment writes a head if entries is empty.
 func (s clusterStore) putSegment(ctx context.Context, key string, header head, entries []*raftpb.Entry) error {
 	header.ClusterID, header.WrittenAt = s.clusterID, cmp.Or(header.WrittenAt, time.Now()).UTC()
-	return s.writeObject(ctx, key, func(output io.Writer) error { return encodeSegment(output, header, entries) })
+	encode := func(output io.Writer) error { return encodeSegment(output, header, entries) }
+	return s.writeObject(ctx, key, maxSegmentPartCount, encode)
 }
 
 // object is a segment or a snapshot, as its key describes it. A snapshot's firstIndex is 0.

@@ -29,6 +29,7 @@ const (
 	// leaves a gap. See journal/archive.md.
 	minSegmentSize       = 16 << 20
 	maxSegmentSize       = 96 << 20
+	maxSegmentPartCount  = 12
 	targetUploadDuration = time.Second
 	// requestTimeout applies to a request without data. Each minUploadRate bytes add a second.
 	requestTimeout = 5 * time.Second

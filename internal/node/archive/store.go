@@ -66,20 +66,21 @@ func (s store) selectDirectory(name string) store {
 }
 
 func (s store) putObject(ctx context.Context, key string, content io.Reader) error {
-	return s.writeObject(ctx, key, func(output io.Writer) error {
+	return s.writeObject(ctx, key, 0, func(output io.Writer) error {
 		_, err := io.Copy(output, content)
 		return err
 	})
 }
 
-// writeObject makes the object visible only once it is complete and durable.
-func (s store) writeObject(ctx context.Context, key string, writeContent func(io.Writer) error) error {
+// writeObject makes the object visible only once it is complete and durable. An S3 client uploads up to partCount
+// parts of 8 MB at once, or 5 if that is 0.
+func (s store) writeObject(ctx context.Context, key string, partCount int, writeContent func(io.Writer) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// file stays nil in an object store. A directory's driver renames the file without a sync.
 	var file *os.File
 	writer, err := s.bucket.NewWriter(ctx, s.prefix+key, &blob.WriterOptions{
-		ContentType: "application/octet-stream",
+		ContentType: "application/octet-stream", MaxConcurrency: partCount,
 		BeforeWrite: func(convert func(any) bool) error {
 			convert(&file)
 			return nil
