@@ -202,6 +202,27 @@ func TestPlannerThatStandsByGetsFewReportsAndContinuesTheJobs(t *testing.T) {
 	}
 }
 
+func TestWorkersAreThrottledOnlyWhileARequiredTaskLacksCPUTime(t *testing.T) {
+	for _, test := range []struct {
+		class          fleet.Class
+		slowdown       int
+		expectedFactor float64
+	}{{fleet.ClassRequired, 2, starvedRateFactor}, {fleet.ClassRequired, 1, 1}, {fleet.ClassOptional, 2, 1}} {
+		simulateExecutor(t, 1, func(s *simulation) {
+			var factor atomic.Value
+			factor.Store(1.0)
+			go throttleWorkers(s.ctx, s.isLocalWorkerStarved, func(scaled float64) { factor.Store(scaled) })
+			s.system.slowdown = test.slowdown
+			c := s.openCall(call{class: test.class}, newSimulatedJob(0))
+			time.Sleep(time.Second)
+			require.InDelta(t, test.expectedFactor, factor.Load(), 0, "%+v", test)
+			s.waitForProof(s.queue, c)
+			time.Sleep(throttleDuration + time.Second)
+			require.InDelta(t, 1, factor.Load(), 0, "%+v", test)
+		})
+	}
+}
+
 func TestReportsOfExecutorsWaitForOnlyOneBatchOfTheWorkers(t *testing.T) {
 	q := newQueue(simulatedLayout, simulatedModel, new(simulatedNodes), rolluptest.NewRuntime())
 	busy := fleet.Report{SlotCount: fleet.MaxSlotCount}

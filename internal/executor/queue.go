@@ -148,6 +148,12 @@ func (q *queue) countSlots() int {
 	return q.planner.CountSlots()
 }
 
+func (q *queue) isLocalWorkerStarved() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.planner.IsLocalWorkerStarved()
+}
+
 // getPendingWork returns the CPU time that the queued jobs still need.
 func (q *queue) getPendingWork() time.Duration {
 	q.mutex.Lock()

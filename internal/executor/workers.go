@@ -24,6 +24,7 @@ func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity, runti
 	}
 	server := transport.NewServer()
 	server.LimitCallers(workerLimits)
+	go throttleWorkers(ctx, h.queue.isLocalWorkerStarved, server.ScaleCallerRates)
 	server.SetCertificateCheck(func(certificate *x509.Certificate) error {
 		return pki.CheckNotRevoked(certificate, h.rules.revocations.GetSerials())
 	})

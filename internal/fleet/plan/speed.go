@@ -12,6 +12,8 @@ const (
 	minSpeed      = 0.01
 	// fullSpeed is the measured speed from which a worker counts as having its cores to itself.
 	fullSpeed = 0.85
+	// starvedSpeed is above the speed that two slots need for a proof within its cost, in either profile.
+	starvedSpeed = 0.75
 	// speedLifetime is the time after which an idle worker gets another chance to show its speed.
 	speedLifetime = 10 * time.Second
 	// overdueFactor times its planned duration, plus stallTimeout, is the time after which a task is stalled, whatever

@@ -33,6 +33,12 @@ func (p *Planner) CountWorkers(name string) (count int) {
 // CountLocalSlots returns the slots of the local worker.
 func (p *Planner) CountLocalSlots() int { return p.local.slotCount }
 
+// IsLocalWorkerStarved reports whether the local slots lack CPU time for a task that any planner requires.
+func (p *Planner) IsLocalWorkerStarved() bool {
+	return p.local.speed < starvedSpeed &&
+		slices.ContainsFunc(p.local.runs, func(r *run) bool { return r.getRank().Class == fleet.ClassRequired })
+}
+
 // CountSlots returns the slots of the workers that are not silent.
 func (p *Planner) CountSlots() (count int) {
 	for _, w := range p.workers {

@@ -51,11 +51,20 @@ type Limits struct {
 // LimitCallers prepares a server that has only stream methods for untrusted callers.
 func (s *Server) LimitCallers(limits Limits) { s.limiter = newCallerLimiter(s, limits) }
 
+// ScaleCallerRates sets the rates of handshakes, frames and messages to a factor times their initial values.
+func (s *Server) ScaleCallerRates(factor float64) {
+	l := s.limiter
+	l.handshakes.SetLimit(rate.Limit(factor * maxHandshakeRate))
+	l.frames.SetLimit(rate.Limit(factor * float64(l.FrameRate)))
+	l.messages.SetLimit(rate.Limit(factor * float64(l.MessageRate)))
+}
+
 func newCallerLimiter(s *Server, limits Limits) *callerLimiter {
 	return &callerLimiter{
 		Limits: limits, server: s, frames: rate.NewLimiter(rate.Limit(limits.FrameRate), limits.FrameRate),
-		messages: rate.NewLimiter(rate.Limit(limits.MessageRate), limits.MessageRate),
-		turn:     semaphore.NewWeighted(1), decoder: semaphore.NewWeighted(1), connections: map[string]*limitedConn{},
+		messages:   rate.NewLimiter(rate.Limit(limits.MessageRate), limits.MessageRate),
+		handshakes: rate.NewLimiter(maxHandshakeRate, maxPendingHandshakes),
+		turn:       semaphore.NewWeighted(1), decoder: semaphore.NewWeighted(1), connections: map[string]*limitedConn{},
 	}
 }
 
@@ -63,8 +72,8 @@ func newCallerLimiter(s *Server, limits Limits) *callerLimiter {
 // and handle any number of frames that reach no handler.
 type callerLimiter struct {
 	Limits
-	server           *Server
-	frames, messages *rate.Limiter
+	server                       *Server
+	handshakes, frames, messages *rate.Limiter
 	// streamSize is what the start of a stream adds to the backlog.
 	streamSize int
 	// turn is held while a connection waits for frames.

@@ -198,6 +198,17 @@ func TestMessageThatIsSlowToDecodeCountsAsSeveral(t *testing.T) {
 	require.LessOrEqual(t, weight, 1.0+messageSize/minDecodeUnitSize)
 }
 
+func TestScaledRatesDoNotCompound(t *testing.T) {
+	server := NewServer()
+	server.LimitCallers(Limits{FrameRate: 400, MessageRate: 800})
+	for _, factor := range []float64{0.25, 0.25, 1} {
+		server.ScaleCallerRates(factor)
+		require.InDelta(t, maxHandshakeRate*factor, float64(server.limiter.handshakes.Limit()), 0)
+		require.InDelta(t, 400*factor, float64(server.limiter.frames.Limit()), 0)
+		require.InDelta(t, 800*factor, float64(server.limiter.messages.Limit()), 0)
+	}
+}
+
 // The callers have one address, and their round trips are as long as the server needs to accept all of them.
 func TestSlowHandshakesOfManyCallersDoNotEvictEachOther(t *testing.T) {
 	s := startLimitedServer(t)

@@ -9,7 +9,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -86,7 +85,7 @@ func (r registrar) RegisterService(service *grpc.ServiceDesc, implementation any
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	limited := newHandshakeListener(listener, maxPendingHandshakes)
 	if s.limiter != nil {
-		paced := pacedListener{listener, rate.NewLimiter(maxHandshakeRate, maxPendingHandshakes)}
+		paced := pacedListener{listener, s.limiter.handshakes}
 		limited = newHandshakeListener(paced, maxPacedHandshakes)
 	}
 	handshakes := limitedCredentials{credentials.NewTLS(tlsConfig), limited}
