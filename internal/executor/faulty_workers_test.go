@@ -53,6 +53,37 @@ func TestWorkersThatChangeThePlannerDoNotDelayAJobBeyondItsBound(t *testing.T) {
 	}
 }
 
+// The executors begin without a worker. One then takes the job to another planner, or that planner takes over from a
+// lost one, and the worker claims the job's leaf there.
+func TestNewPlannerKeepsTheExecutorsWorkOnAJobThatAWorkerHolds(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		for moveTime := time.Second; moveTime < 7500*time.Millisecond; moveTime += 1200 * time.Millisecond {
+			measureMove := func(isHeld bool) (duration time.Duration) {
+				simulateExecutors(t, []int{1, 1, 1}, func(s *simulation) {
+					first, next := s.openCall(ownCall, newSimulatedJob(0)), &call{leadTime: moveTime}
+					if isHeld {
+						s.claimWholeLeaf(s.executors[1])
+					}
+					time.Sleep(moveTime)
+					if isLost {
+						s.kill()
+					} else {
+						s.update(func(time.Time) {
+							first.entry.isHandedOver = true
+							s.removeCall(first)
+						})
+					}
+					synctest.Wait()
+					require.NoError(t, s.executors[1].joinJob(newSimulatedJob(0), next))
+					duration = s.waitForProof(s.executors[1].queue, next)
+				})
+				return duration
+			}
+			require.Less(t, measureMove(true), measureMove(false)+time.Second, "lost: %t, after %s", isLost, moveTime)
+		}
+	}
+}
+
 // The prover needs 2 s to leave a planner that has frozen, and the executor's running tasks are lost.
 func TestLostPlannerAndAWorkerThatHoldsTheJobDoNotDelayItBeyondItsBound(t *testing.T) {
 	const failoverTime = 2 * time.Second

@@ -15,7 +15,7 @@ import (
 // one in P, and no estimate of their speed is needed.
 type fallback struct {
 	// job is what the executors prove for original: that job itself, or a second proof that shares no task with the
-	// workers' one. Both are nil while there is none.
+	// workers. Both are nil while there is none.
 	job, original *Job
 	// dueTime is when the saved time ends. It is zero while there is no required job.
 	dueTime time.Time
@@ -70,6 +70,7 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 		}
 		if f.job = f.original; p.needsSecondProof(f.original) {
 			f.job = p.newJob(f.original.Job, f.original.Rank, true)
+			p.adoptExecutorWork(f.job.proof, f.original.proof)
 		}
 		f.job.proof.excludesKeyless = true
 	}
@@ -133,6 +134,52 @@ func (p *Planner) needsSecondProof(j *Job) bool {
 	maxLeafCount := min(p.layout.CountSteps(), 1+p.countCuts(p.model.Total*overheadPercent/100))
 	return j.proof.involvesKeyless || p.hasSecondProof(j) || 2*totalSpeed < float64(maxLeafCount)
 }
+
+// adoptExecutorWork gives a second proof the executors' results and running tasks of the first. Workers could otherwise
+// make them begin again, by moving the job to another planner.
+func (p *Planner) adoptExecutorWork(second, first *proof) {
+	var ranges []fleet.Range
+	results := slices.DeleteFunc(slices.Clone(first.results), func(r retainedResult) bool { return !r.isFromExecutor })
+	for _, result := range results {
+		ranges = append(ranges, result.Range)
+	}
+	runs := slices.DeleteFunc(slices.Clone(first.runs), func(r *run) bool {
+		return !r.worker.IsExecutor() || r.isStalled || (r.Kind != fleet.KindLeaf && r.Kind != fleet.KindJoin)
+	})
+	for _, r := range runs {
+		ranges = append(ranges, r.Range)
+	}
+	if !p.areWorthJoining(ranges) {
+		return
+	}
+	second.executedEnd = max(second.executedEnd, first.executedEnd)
+	for _, result := range results {
+		p.retainResult(second, p.local, result.Result)
+	}
+	for _, r := range runs {
+		first.runs, second.runs, r.proof = deleteRun(first.runs, r), append(second.runs, r), second
+	}
+}
+
+// areWorthJoining reports whether parts for ranges save more than it costs to join them and the gaps between them.
+// Workers decide which blocks they leave to the executors.
+func (p *Planner) areWorthJoining(ranges []fleet.Range) bool {
+	slices.SortFunc(ranges, func(a, b fleet.Range) int { return b.CountBlocks() - a.CountBlocks() })
+	var steps stepSet
+	joinCount := -1
+	for _, blocks := range ranges {
+		if added := p.getSteps(blocks); added&^steps != 0 {
+			steps, joinCount = steps|added, joinCount+1
+		}
+	}
+	for range (makeSteps(0, p.layout.CountSteps()) &^ steps).listGaps() {
+		joinCount++
+	}
+	return p.getLeafCost(steps.count()) > time.Duration(joinCount)*p.model.Join()
+}
+
+// isAdopted reports whether a task of a first proof has been given to the second. Its result serves both.
+func (r *run) isAdopted() bool { return r.proof.key.isFallback && !r.IsFallback }
 
 // yieldsToFallback reports whether the fallback takes the slot of a task of its own group. A wrap or a confirmation
 // ends a job whatever the workers do.

@@ -56,6 +56,18 @@ func TestUnorderedPartsDoNotFragmentAProofBeyondItsBound(t *testing.T) {
 	s.requireDelay(proofCost, s.submitEpoch(1, 1, fleet.ClassRequired)...)
 }
 
+// Workers have left every second step to an executor. Joining those parts would cost three proofs.
+func TestSecondProofAdoptsNoFragments(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, cost.Expensive, 1, 1, 1)
+	var report fleet.Report
+	for step := 0; step < stepCount; step += 2 {
+		report.Results = append(report.Results, newLeafResult(newJob(1, 0), step, step+1))
+	}
+	s.sendReport(s.AddWorker("peer"), report)
+	require.LessOrEqual(t, s.measureHeldJob(0, func() {}), proofCost)
+}
+
 // The workers have many slots, and claim to hold no segment.
 func TestUnusableSlotsDoNotDelayTheExecutors(t *testing.T) {
 	t.Parallel()

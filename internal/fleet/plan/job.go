@@ -117,7 +117,7 @@ func (p *Planner) replaceTrace(j *Job, trace fleet.Trace) {
 	}
 	j.isWrapped = false
 	for _, result := range j.proof.results {
-		p.acceptResult(j, result)
+		p.acceptResult(j, result.Result)
 	}
 }
 

@@ -31,7 +31,7 @@ type proof struct {
 	jobs []*Job
 	runs []*run
 	// results are the workers' unchecked claims. A later job checks them against its own trace.
-	results []fleet.Result
+	results []retainedResult
 	// isKnown means that the proof has had a job, or the result of an executor.
 	isKnown bool
 	// involvesKeyless means that a keyless worker has had a task or a part of the proof. excludesKeyless means that
@@ -43,6 +43,12 @@ type proof struct {
 	overhead time.Duration
 	// changeTime is when the proof last got a job, a result or blocks.
 	changeTime time.Time
+}
+
+type retainedResult struct {
+	fleet.Result
+	// isFromExecutor means that an executor has reported it, whoever else has.
+	isFromExecutor bool
 }
 
 // acquireProof returns the proof of a job. Unless the caller adds a job or a run to it, it must call releaseProof.
@@ -95,14 +101,17 @@ func (p *Planner) retainResult(f *proof, w *Worker, result fleet.Result) {
 			return
 		}
 	}
-	isEqual := func(other fleet.Result) bool {
+	isEqual := func(other retainedResult) bool {
 		return other.Kind == result.Kind && other.Range == result.Range &&
 			other.Part.PreRoot == result.Part.PreRoot && other.Part.PostRoot == result.Part.PostRoot
 	}
-	if len(f.results) >= maxRetainedResults {
+	switch index := slices.IndexFunc(f.results, isEqual); {
+	case index >= 0:
+		f.results[index].isFromExecutor = f.results[index].isFromExecutor || w.IsExecutor()
+	case len(f.results) >= maxRetainedResults:
 		p.recall.recordDrop(f)
-	} else if !slices.ContainsFunc(f.results, isEqual) {
-		f.results = append(f.results, result)
+	default:
+		f.results = append(f.results, retainedResult{result, w.IsExecutor()})
 		p.activeResultCount++
 	}
 }

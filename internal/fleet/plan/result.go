@@ -19,6 +19,11 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 	r := w.runsByID[result.TaskID]
 	if r != nil {
 		r.hasResult = true
+		if r.isAdopted() {
+			adopted := result
+			adopted.IsFallback = true
+			p.observeResult(w, adopted)
+		}
 	}
 	f := p.acquireProof(result.Job, result.IsFallback)
 	defer p.releaseProof(f)

@@ -100,6 +100,9 @@ func (r *round) canServe(w *Worker, task request) bool {
 	if !r.isAdmitted(j, w) || (r.areExecutorsReserved && w.IsExecutor()) {
 		return false
 	}
+	if j == r.fallback.original && w.IsExecutor() && slices.ContainsFunc(w.runs, (*run).isAdopted) {
+		return false // An equal task would replace that one.
+	}
 	for _, held := range j.proof.runs {
 		if held.worker == w && held.isStalled && held.IsOwn {
 			return false
