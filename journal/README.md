@@ -91,6 +91,7 @@ at the time of its writing. For today's behaviour, read the [manual](../docs/REA
 - [fleet-review](fleet-review.md): The first review of the fleet, with faulty workers.
 - [fleet-second-review](fleet-second-review.md): The second review, on real processes.
 - [fleet-third-review](fleet-third-review.md): The third review, of the second one's fixes.
+- [fleet-fourth-review](fleet-fourth-review.md): The fourth review: a delay bound without a margin, fewer copies, and floods.
 
 ## The reference rollup
 

@@ -70,7 +70,7 @@ A floor of 2 s on the first epoch's leaves saved 220 s of joins, but only 0.1 s 
 **What stands between 15-16 s and the limit.** Joins add 600 s and cancelled tasks 200-1,100 s, together 0.8-1.7 s. Eight slots on eight virtual
 cores wait 8% of the time for one. A task waits 0.1-0.5 s while its machine reads and checks a ledger, and the first epoch's 1,300 short leaves
 do that on every machine. The last proofs' joins and wraps take 1.3 s, in which most slots idle. The lost time grew with the rules that copy
-stragglers, here and in [the second review](fleet-second-review.md). One run of each can't separate that from the VMs' speeds. It is the next thing to try.
+stragglers, here and in [the second review](fleet-second-review.md). One run of each can't separate that from the VMs' speeds. [The fourth review](fleet-fourth-review.md#2-the-rules-that-copy-stragglers) separates them in simulation.
 
 ## 200 epochs, 5,000 identities and a mass failure
 
