@@ -11,19 +11,14 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 	if result.IsFallback && !w.IsExecutor() {
 		return
 	}
-	if result.IsFallback && result.Kind == fleet.KindWrap && result.Err == nil {
-		original := result
-		original.IsFallback = false
-		p.observeResult(w, original)
-	}
 	r := w.runsByID[result.TaskID]
 	if r != nil {
 		r.hasResult = true
-		if r.isAdopted() {
-			adopted := result
-			adopted.IsFallback = true
-			p.observeResult(w, adopted)
-		}
+	}
+	if servesBothProofs(result, r) {
+		shared := result
+		shared.IsFallback = !result.IsFallback
+		p.observeResult(w, shared)
 	}
 	f := p.acquireProof(result.Job, result.IsFallback)
 	defer p.releaseProof(f)
@@ -61,6 +56,11 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 			}
 		}
 	}
+}
+
+// servesBothProofs reports whether a result is that of an adopted task, or finishes a second proof. r may be nil.
+func servesBothProofs(result fleet.Result, r *run) bool {
+	return (r != nil && r.isAdopted()) || (result.IsFallback && result.Kind == fleet.KindWrap && result.Err == nil)
 }
 
 // observePart reports whether the result of a leaf, a join or a wrap is correct, even if the job does not use it.
