@@ -175,6 +175,6 @@ func TestSnapshotReplacesAnAlteredEntryThatTheLogNoLongerHas(t *testing.T) {
 		require.NoError(t, c.log.Compact(c.getPosition().Index-1))
 		time.Sleep(5 * verificationInterval)
 		_, err := c.readArchive(ReadOptions{})
-		knownissue.ExpectFailure(t, errors.Is(err, ErrFork), "an altered entry with a valid checksum stays in the archive")
+		knownissue.ExpectFailure(t, errors.Is(err, ErrFork), "an altered entry stays in the archive")
 	})
 }

@@ -83,7 +83,8 @@ func (n *Incarnation) WaitForConfirmation(ctx context.Context, index uint64) err
 		members := n.GetState().Members
 		n.hashes.mutex.Lock()
 		defer n.hashes.mutex.Unlock()
-		if count, _ := n.hashes.countMatches(index, n.dependencies.id, members.VoterIDs); count < members.GetMajority() {
+		count, _ := n.hashes.countMatches(index, n.dependencies.id, members.VoterIDs)
+		if count < members.GetMajority() {
 			return fmt.Errorf("only %d voters have confirmed the state at entry %d", count, index)
 		}
 		return nil
