@@ -9,7 +9,7 @@
 #   produce HOST                   produces EPOCHS epochs alone, keeps them, and prints their last root
 #   start-chain HOST               starts a new run: the rollup node on a copy of the kept chain, and the executor
 #   start-arbiter HOST             starts the other services, upon which the kept epochs are sealed at once
-#   freeze-leaders HOST            freezes the replica if it leads, and the executor if it has jobs
+#   freeze-leaders HOST            after 2 s, freezes the replica if it led, and the executor if it had jobs
 # On each worker's machine:
 #   start-worker [FLAG...]         starts an empty worker now
 #   start-worker-late [FLAG...]    the same, once an executor has pending work
@@ -157,8 +157,14 @@ start_arbiter() {
 	done
 }
 
-# freeze_instance_if DIRECTORY METRIC freezes an instance whose metric is positive.
-freeze_instance_if() { if has_metric "$(get_metrics_url "$1")" "$2" '> 0'; then signal_process STOP "${1##*/}"; fi; }
+# freeze_instance_if DIRECTORY METRIC freezes an instance whose metric is positive. It waits until the other hosts have
+# read theirs, because a host that read it later would also freeze the next leader.
+freeze_instance_if() {
+	if has_metric "$(get_metrics_url "$1")" "$2" '> 0'; then
+		sleep 2
+		signal_process STOP "${1##*/}"
+	fi
+}
 
 freeze_leaders() {
 	freeze_instance_if "$deployment/hosts/$1"/executor-* arbiter_executor_pending_cpu_seconds &
