@@ -4,10 +4,10 @@
 #   go build -o bin/ ./cmd/arbiter ./internal/harness/catchup
 #   sudo scripts/catch-up.sh bin OUTPUT_DIRECTORY
 #
-# Each run prints one line of JSON. RUNS lists the percentages of the state that the voter lacks. With the suffix "kill",
-# its process is killed once it has received half of that. With "down", it starts with the whole state, and is down while
-# the others commit a deposit for each such item. ITEMS is the size of the state in KB, and CONGESTION_CONTROL that of
-# the hosts' TCP. It needs Linux, iproute2, curl, jq, and 20 GB in TMPDIR.
+# Each run prints one line of JSON. RUNS lists the percentages of the state that the voter lacks. With the suffix
+# "kill", its process is killed once it has received half of that. With "down", it starts with the whole state, and is
+# down while the others commit a deposit for each such item. ITEMS is the size of the state in KB, and
+# CONGESTION_CONTROL that of the hosts' TCP. It needs Linux, iproute2, curl, jq, and 20 GB in TMPDIR.
 set -euo pipefail
 
 # shellcheck source=scripts/capped-deployment.sh
