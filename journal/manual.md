@@ -34,7 +34,7 @@ The known issues took 63% of the README, with up to four bugs in one table row. 
 | Question | Options | Decision |
 |---|---|---|
 | Layout | One directory with a page for each subject, or a directory for each purpose | Tutorial, concepts, runbooks and reference. A page for one subject had mixed all four, so an operator read design arguments between two commands. |
-| Known issues | A table, or a section for each issue | Sections. Table cells had caused the compression. Splitting the rows gave 74 issues, and showed that the old rows had almost no workarounds. They now come from the bugs' notes and the runbooks, and most were not run. |
+| Known issues | A table, or a section for each issue | Sections. Table cells had caused the compression. Splitting the rows gave 74 issues at that time, and showed that the old rows had almost no workarounds. They now come from the bugs' notes and the runbooks, and most were not run. |
 | Flags and settings | `--help` and the comments of `init` alone, or generated pages | Generated. A reader without the program could not look anything up, and the keys that `init` omits were in a hand-written list. |
 | The generator | `urfave/cli-docs`, a hidden command, or a test with a flag | A test, because the command tree is in package `main`, and a hidden command would ship. It uses each flag's own help line and the TOML encoder. The library was not tried: it would add a dependency, and cover only the commands. |
 
