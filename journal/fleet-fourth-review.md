@@ -142,3 +142,9 @@ One slot needs exactly P, so the last row is at its limit, as it is without work
 
 My first throttle left out the handshakes, whose flood then took 6.97 s. A quarter is twice the peak that the third review measured for 1,000 honest slots. A fleet of 8,000 slots
 can exceed it in a burst, so starved executors would read its reports late during a dispute. I did not measure that.
+
+## 5. The final code
+
+These ran at ebd70969, on the same four cores. `scripts/fleet-targets.sh` with 64 sleeping workers met the targets of its rows `slow*` and `kill*`: 2.5-2.7 s for
+one attacker, at 37-38 s of CPU time with a slow worker, and 19.9 s for 60. That became 19.6 s with a killed scheduler and 20.6 s with a killed prover. `.ci/check-worker-faults`
+passed. The flood of 512 epochs took 3.27 s, the killed planner 3.31 s, false speeds and forced recalls 2.36 s each, and the three attempts at a false receipt got none.
