@@ -127,6 +127,9 @@ only 70-150 MB/s there, so **200 MB/s was not measured with real voters**. The l
 Twelve parts seemed useless too, until the writer ran without the load beside it. One run with SeaweedFS archived nothing, because it began
 within that server's slow start.
 
+After these changes and [the read-back](bugs/archive-2.md), fault seed 7302 with `--faults restore,archive_outage,kill,long_downtime` had eight
+restores, which lacked at most 201 ms, and no violation. The same seed with `--restores` gave no result: my timeout of 200 s ended it before its check.
+
 ## Restores in the checked history
 
 The checker does not split the history. Every response until one second before the destruction is checked in full against the
