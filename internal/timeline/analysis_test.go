@@ -175,6 +175,13 @@ func TestCancelledTaskOfASlowWorkerIsBlamed(t *testing.T) {
 	assert.Equal(t, []Proof{{0, span, 3, 11_300}}, result.Proofs)
 }
 
+func TestEpochThatWasSealedBeforeTheRecordingIsNotCalledOnTime(t *testing.T) {
+	input := newInput(nil)
+	input.Times[FirstBlock] = input.Times[Sealed]
+	assert.Equal(t, "Epoch 412 has no recorded delay, but it was already sealed when this replica's records of it began.",
+		Analyze(input).CriticalPath)
+}
+
 func TestUsualVariationAndGapsAreNoDelay(t *testing.T) {
 	input := newInput(map[Milestone]int64{LastBlock: 40 * second, Delivered: 900})
 	assert.Equal(t, `Epoch 412 was on time, and its longest phase is "window" with 10m0s.`, Analyze(input).CriticalPath)

@@ -41,6 +41,9 @@ func describeCriticalPath(t *Timeline) string {
 	if t.Cause.Kind != CauseNone {
 		sentence = fmt.Sprintf("Epoch %d %s %s late, mainly because %s (%s)",
 			t.Epoch, verb, FormatDuration(t.DelayMs), describeCause(t), FormatDuration(t.Cause.DurationMs))
+	} else if isSealedBeforeRecording(t) {
+		sentence = fmt.Sprintf("Epoch %d has no recorded delay, but it was already sealed when this replica's records "+
+			"of it began", t.Epoch)
 	} else if len(t.Phases) > 0 {
 		longest := slices.MaxFunc(t.Phases, func(a, b Phase) int {
 			return cmp.Compare(a.GetDurationMs(), b.GetDurationMs())
@@ -55,6 +58,13 @@ func describeCriticalPath(t *Timeline) string {
 		sentence += fmt.Sprintf("; %d of its tasks have no record", t.OmittedTaskCount)
 	}
 	return sentence + "."
+}
+
+// isSealedBeforeRecording is true after a restore, for example, which keeps the pending epochs and no record.
+func isSealedBeforeRecording(t *Timeline) bool {
+	return slices.ContainsFunc(t.Phases, func(p Phase) bool {
+		return p.Name == PhaseSeal && !p.IsOpen && p.EndUnixMs == t.Phases[0].StartUnixMs
+	})
 }
 
 func describeCause(t *Timeline) string {
