@@ -168,4 +168,4 @@ at the time of its writing. For today's behaviour, read the [manual](../docs/REA
 - [five-hundred-identities](five-hundred-identities.md): Why a dispute by 500 identities takes longer than its CPU time.
 - [time-with-workers](time-with-workers.md): Where it goes with workers.
 - [thousand-slots](thousand-slots.md): The fleet at 1,000 real slots.
-- [final-fleet-runs](final-fleet-runs.md): Whether the final planner meets its targets on real machines.
+- [final-fleet-runs](final-fleet-runs.md): The final time table of the fleet on real machines.

@@ -48,3 +48,21 @@ everything else. The tutorial therefore promises no gain from a worker on the sa
 A proposal below somebody else's wrong claim risks no bond, because it is orphaned instead of convicted.
 The second cause of [`proposal_limit`](../docs/concepts/protocol.md#submissions) keeps such proposals from exhausting a replica. It requires
 a proposer to back every pending ancestor, and an attacker that does so forfeits its bond.
+
+## A newcomer's test
+
+A model that had only the manual and the program set up three hosts in network namespaces, added two workers, configured the archive, destroyed all three
+data directories and restored them. Every step succeeded at the first attempt. It used stand-ins for SSH and systemd, so neither was tested. Nobody repeated the test
+after these corrections.
+
+| Where it was misled | Correction |
+|---|---|
+| After the restore, `timeline` called an epoch on time that was 56 s late | The sentence now says that the epoch was sealed before the records began. The dashboard's heading still says "On time" above it |
+| Its workers got no task in a dispute with one proof | The runbook says why |
+| The restore seemed stalled for one window | The runbook has that wait as a step, and a step that deletes the copies |
+| No procedure had a trial dispute on a real deployment | Added |
+| Replicas without data only said that they were waiting | The message names the restore |
+| A rehearsal's report tells how to start the replicas | The runbook says to ignore that |
+| Smaller gaps: the trial's flags, the rollup port's schemes, and 0 executor slots | Added |
+| "On time" above a phase with a delay of 1.0 s | Unchanged: an epoch is late from 2 s on, as the concept page says |
+| `claims` does not sort by epoch | Unchanged: its pages follow the order of arrival |

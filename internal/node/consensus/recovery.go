@@ -37,7 +37,8 @@ func (s *supervisor) recoverFromMajority(ctx context.Context, reason error) erro
 		}
 		err = fmt.Errorf("%s: %w", source.Name, err)
 	}
-	return fmt.Errorf("%w; waiting for a majority that does not include this replica: %w", reason, err)
+	return fmt.Errorf("%w; waiting for a majority that does not include this replica: %w. "+
+		"If a majority has lost its data, only a restore helps", reason, err)
 }
 
 func (s *supervisor) recoverFromPeer(ctx context.Context, source *peers.Peer, reason error) error {

@@ -149,7 +149,8 @@ func (d *Deployment) listRestoreSteps(keyFlags, restoreFlags string, hasContract
 	if d.Domain.Vault != nil && len(d.GetInstances(Bridge)) > 0 {
 		steps = append(steps, Step{Title: "Empty the data directory of each bridge whose record you did not pass"})
 	}
-	steps = append(steps, newInstallStep("Install the new keys and pins, and start every service", d.Instances))
+	steps = append(steps, newInstallStep(
+		"Install the new keys and pins, and then start every service that is still stopped", d.Instances))
 	if hasContracts {
 		steps = append(steps, Step{
 			Title:    "If a monitor has paused the portal only now, wait until the last epoch on L1 has resolved again",
