@@ -40,8 +40,8 @@ func newDeploymentFlags(options *deployment.Options) []cli.Flag {
 	genesis := &options.Genesis
 	rollup := &options.Rollup
 	return append(flags,
-		newIntFlag("executor-slots", "`COUNT` of tasks that each executor computes at once; 0 is one less than its cores",
-			&options.Executor.Slots),
+		newIntFlag("executor-slots",
+			"`COUNT` of tasks that each executor computes at once; 0 is one less than its cores", &options.Executor.Slots),
 		&cli.BoolFlag{
 			Name: "open-executors", Usage: "let any bonded identity use the executors' idle slots",
 			Destination: &options.HasOpenExecutors,

@@ -178,7 +178,8 @@ func TestCancelledTaskOfASlowWorkerIsBlamed(t *testing.T) {
 func TestEpochThatWasSealedBeforeTheRecordingIsNotCalledOnTime(t *testing.T) {
 	input := newInput(nil)
 	input.Times[FirstBlock] = input.Times[Sealed]
-	assert.Equal(t, "Epoch 412 has no recorded delay, but it was already sealed when this replica's records of it began.",
+	assert.Equal(t,
+		"Epoch 412 has no recorded delay, but it was already sealed when this replica's records of it began.",
 		Analyze(input).CriticalPath)
 }
 

@@ -38,13 +38,14 @@ func describeCriticalPath(t *Timeline) string {
 		verb = "is so far"
 	}
 	sentence := fmt.Sprintf("Epoch %d %s on time", t.Epoch, verb)
-	if t.Cause.Kind != CauseNone {
+	switch {
+	case t.Cause.Kind != CauseNone:
 		sentence = fmt.Sprintf("Epoch %d %s %s late, mainly because %s (%s)",
 			t.Epoch, verb, FormatDuration(t.DelayMs), describeCause(t), FormatDuration(t.Cause.DurationMs))
-	} else if isSealedBeforeRecording(t) {
+	case isSealedBeforeRecording(t):
 		sentence = fmt.Sprintf("Epoch %d has no recorded delay, but it was already sealed when this replica's records "+
 			"of it began", t.Epoch)
-	} else if len(t.Phases) > 0 {
+	case len(t.Phases) > 0:
 		longest := slices.MaxFunc(t.Phases, func(a, b Phase) int {
 			return cmp.Compare(a.GetDurationMs(), b.GetDurationMs())
 		})

@@ -78,7 +78,9 @@ func TestTicketHasTheTimeOfTheServer(t *testing.T) {
 	server := startServer(t, func(writer http.ResponseWriter, _ string) { setTimeHeader(writer, serverTime) })
 	server.sendRequest(t)
 	_, ticket := server.sendRequest(t)
-	clocktest.RunTest(t, func(t *testing.T) { require.True(t, priority.NewVerifier("secret").AcceptCredential(ticket)) })
+	clocktest.RunTest(t, func(t *testing.T) {
+		require.True(t, priority.NewVerifier("secret").AcceptCredential(ticket))
+	})
 }
 
 func TestRedirectDoesNotRevealTheToken(t *testing.T) {
