@@ -117,3 +117,20 @@ The second, at 665596c2, took 835 s and failed two of 260 jobs:
   completed a majority with it, and replaced a leader that served a majority. That change had been tested without the rollup's package. A probe now
   says whether its sender knows a leader, which withdraws its pre-vote. The test then passed 36 of 36 runs with the race detector.
 - `TestRestoreFromStaleBackupAgreesWithTheBridge` took a ready bridge for one with the newest root, although readiness allows a short lag. It now waits for that root.
+
+## Shortening the run of 814 s
+
+Of that run, 109 s were installation and builds, and 703 s the jobs, whose reservations fill 32 cores for 658 s. A run of 957 s on another
+machine was no slower: a failing test had waited for its timeout of three minutes at the end. The gains for the queue come from a replay
+of the jobs' times.
+
+| Change | Gain | Made |
+|---|---|---|
+| The tests of the alert rules are a job, instead of a step before the builds | 20 s, their measured duration | yes |
+| The four `npm ci`, SeaweedFS and the prebuilt programs install concurrently | not measured; the `npm ci` took 15 s in turn, and the longest 8 s | yes |
+| The simulations of `consensus` and `replica` start later, and the longer jobs of three CPUs earlier | 11 s | yes |
+| Small jobs overtake one that waits | 14 s | no: the large tests become the tail |
+| Three CPUs for `dashboard` and `executor`, two for `placement`, and one for each simulation | 18 s more | no: it changes the conditions under which they have passed |
+
+The output now ends with the assertions of each failed job, because the logs of an end-to-end test's processes had displaced them from an
+excerpt.

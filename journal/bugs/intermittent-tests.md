@@ -45,3 +45,38 @@ waits for each client's first byte or eviction, and samples the memory meanwhile
 **The expected failure of history-4** depends on a race, but was listed as certain. It passed once, which failed the run.
 
 The first guess was that all were caused by saturated cores alone, and `scripts/test` was changed to run fewer packages at once.
+
+## A search for rare failures, with 260 jobs
+
+About every second complete run failed, each time in another test. Nine cores of a shared machine therefore repeated the tests for 70
+minutes, with two to ten times the load that the jobs' reservations allow. A run without the race detector needs a third of the CPU time,
+but loses the scheduler's random order. An overlay that sets `randomizeScheduler` in `runtime/proc.go` restored that.
+
+| Tests | Runs | Failures |
+|---|---|---|
+| End to end, with the race detector; each of the 165 at least once | 462 | 2 from starvation |
+| End to end, without it | 369 | 5 from one cause, and 1 from starvation |
+| Whole packages with the race detector, each repeating its tests one to five times | 45 | 0 |
+| Whole packages without it; among them `consensus` 25, `replica` 26 and `rollup` 7 times | 320 | 1 from starvation |
+| The three fault runs, on CPUs of their own | 6 | 0 |
+
+**The timeline tests looked for their epoch on the first page of the list of delays.** It leaves that page after 25 later epochs, which
+take 25 to 50 s. That failed `TestOpStackTimelineBlamesAMissingSealer` once, `TestTimelineBlamesASlowWorker` three times and
+`TestTimelineBlamesTooFewSlots` once. The check now follows the pages. A copy that first waited for 27 more epochs passed, and so did 16
+of 16 later runs of the timeline tests.
+
+**Starvation** needed no change. `TestRollingUpgrade` reached the search's own timeout of five minutes in its last audit, and `rollup` that of
+eight minutes. `TestTimelineBlamesTooFewSlots` got a fifteenth of a core for its proofs. In
+`TestNoSingleKeyPaysOrBlocksAWithdrawalAndACrashLosesNone` a replica left a copy of a submission unanswered, so the client reported
+`outcome_unknown` instead of the other copy's rejection, as documented.
+
+**The remaining calls of `synctest.Test` became `clocktest.RunTest`,** except in package `admission`, whose tests choose their number of
+processors. This is a precaution. I suspected `TestUploadsThatTimeOutLeaveTheRateToTheOthers`, with the timers of 1,000 goroutines, but it
+crashed in 0 of 15 runs on four processors.
+
+**No second data race appeared.** The one in the vault wrote a variable after publishing its address. A scan of the syntax trees looked for
+every local variable that is written after an atomic store, a send on a channel, or its capture by a goroutine. Of its six findings, only
+that one was a race. The scan does not follow aliases, so I also read the new code of the recorder, the archive, the signers, the transport
+and the client, and found nothing.
+
+These counts exclude only frequent failures. A test that fails once in 100 runs would probably have passed all of its four or five.
