@@ -41,7 +41,7 @@ func newDeploymentFlags(options *deployment.Options) []cli.Flag {
 	rollup := &options.Rollup
 	return append(flags,
 		newIntFlag("executor-slots",
-			"`COUNT` of tasks that each executor computes at once; 0 is one less than its cores", &options.Executor.Slots),
+			"`COUNT` of tasks that each executor computes at once; 0 is all cores but one", &options.Executor.Slots),
 		&cli.BoolFlag{
 			Name: "open-executors", Usage: "let any bonded identity use the executors' idle slots",
 			Destination: &options.HasOpenExecutors,
