@@ -151,6 +151,7 @@ at the time of its writing. For today's behaviour, read the [manual](../docs/REA
 - [promise-check](promise-check.md): A second check of the promises, by a client and a checker that share no code with the product.
 - [fourth-release-seeds](fourth-release-seeds.md): The results of the fourth release's fault runs.
 - [fifth-release-seeds](fifth-release-seeds.md): The results of the fault runs since the fourth release.
+- [fifth-release-check](fifth-release-check.md): An independent check of the fifth release: seeds, promises, batch signatures and removed tests.
 - [simulated-time](simulated-time.md): Running the consensus and replica tests on a simulated clock.
 - [ci-schedule](ci-schedule.md): Making CI fast and repeatable by giving each job its own CPUs.
 
