@@ -5,7 +5,7 @@ product bug that loses a payment, and three gaps in the tests. All four are fixe
 
 ## Fault seeds
 
-Each seed ran once, with its files in memory and its own network namespace. Of 51 seeds, 41 passed. The 10 others exceeded
+Each seed ran once, with its files in memory and its own network namespace. Of 56 seeds, 46 passed. The 10 others exceeded
 only a time limit: none lost data or gave a wrong answer. Every run but those with `--l1` or `--faulty-host` has the bridges' automatic payment.
 4388e3f6 is a commit of this check before its rebase. It and all later ones have the new check of the hold. `--upgrade-from` had 869c424.
 
@@ -38,6 +38,11 @@ only a time limit: none lost data or gave a wrong answer. Every run but those wi
 | 510047 | `--combined-attack --slow-members` | 4388e3f6 | 10 | passed |
 | 510048, 510049 | `--combined-attack` | 5515fc56 | 10 | passed |
 | 510050 | `--combined-attack --workers 2` | 5515fc56 | 10 | passed |
+| 510052 | `--restores --workers 2` | 8960c397 | 6 | passed |
+| 510053 | `--slow-members --workers 3` | 8960c397 | 6 | passed |
+| 510054 | `--combined-attack --workers 2` | b1498bb0 | 10 | passed |
+| 510055 | `--restores --workers 2` | b1498bb0 | 6 | passed |
+| 510056 | `--upgrade-from` | b1498bb0 | 6 | passed |
 
 **510002 to 510010 failed because of our plan.** We started ten L1 seeds within 20 s on six cores, and gave them twelve only after the backlogs.
 `/proc/stat` shows under 0.1% idle time on those cores for a minute, in which the backlogs were relayed. The backlog of 200 roots took 5 to 11
@@ -144,6 +149,7 @@ checks no time limit.
 |---|---|---|---|---|---|---|---|---|
 | 1 | d0b2bb1a with this check's fixes | 6,452 | 108 | 237 | 82 | 44 | 26 | 0 |
 | 2 | fc72d926 | 5,291 | 91 | 186 | 72 | 36 | 19 | 0 |
+| 3 | b1498bb0 | 5,747 | 96 | 201 | 72 | 37 | 22 | 0 |
 
 The first attempt sent no withdrawal, because the test's client lacked the rollup nodes' certificate authority. We ended it and fixed the test.
 
