@@ -38,3 +38,21 @@ One wrong guess was caught by a run: a first draft used `arbiter ledger deposits
 
 A script listed each code span, flag and number of the old pages that the new pages and the changelog lack. It found 20, and each was an example or a placeholder that had been reworded.
 A script can't check reasons, so each page was rewritten from the old one sentence by sentence. Nobody else has compared them.
+
+## The upgrade from the fourth release
+
+The changelog's steps and the upgrade runbook were followed with the same stand-ins, on three hosts that the fourth release had set up from its own manual. The chain had
+20 blocks in each 10 s epoch, no L1 and no disputes. The fourth release's client started a withdrawal every 3 s. None of its 33 commands failed, and all 33 withdrawals were paid.
+So was one that nobody had claimed before the upgrade. A worker then joined, and `audit --strict` found no violation.
+
+The archive was turned on for the first upgraded voter, a follower, while both peers still ran the fourth release. Its first snapshot appeared after 5 to 9 s on a loaded machine.
+Rehearsals restored that archive under rule version 4, and later across the rise to version 5.
+
+| Finding | Change in the manual |
+|---|---|
+| The downgrade of a replica said only "give it the old program". All services of a host share that file. With the old one in place, the rollup node, executor, monitor and bridge failed at their next restart. The upgrade had also overwritten every copy of it. | Step 1 keeps a copy, and a new procedure runs only the replica from it. The old replica rejoined beside the new services, and the upgrade then completed. Its systemd drop-in was not run. |
+| The fourth release's `withdrawal start` and `status` fail with the new `network.toml`, even with `ca.crt` beside it. They use that CA only for the replicas. | The changelog names the error and three remedies. The earlier file and `SSL_CERT_FILE` were both tried. |
+| `init --upgrade` prints the whole procedure at every run, even if it updates nothing. | The runbook says to ignore that at the second run. |
+| The second run also changes `worker/` and `network.toml`, but the workers were installed before it, and no step published the file. | Both follow that run. |
+| The changelog opened `worker_listen` before the step that chooses the port, which was different on each host. | It names that step. |
+| The archive's check showed an index of 0 at first, which the runbook called a failure. | It says that the first snapshot takes time. |
