@@ -46,6 +46,21 @@ waits for each client's first byte or eviction, and samples the memory meanwhile
 
 The first guess was that all were caused by saturated cores alone, and `scripts/test` was changed to run fewer packages at once.
 
+## Two failures at d0b2bb1a
+
+That commit passed `.ci/run` once, and then failed it on another machine in two jobs.
+
+**`TestL1RestoreOfABackupThatLacksRootsOnL1` found a data race.** The vault published the address of its list of finalized deposits, and then shortened that
+list. For one round it therefore refused to attest deposits that it had read. The new assertion in `TestDepositFromL1ToItsPayout` fails without the fix,
+with no race needed.
+
+**`TestTimelineBlamesALostMajority` waited until its timeout, while epochs kept settling. Its cause is not confirmed.** The excerpt had lost the assertion.
+I found one way to that symptom by reading: a kill between the creation of an epoch's record and its first write leaves an empty file, and the restarted
+replica then never recorded that epoch. The test kills two replicas at about the time when they create that file. That is fixed, with a test that failed
+first. But the window is short, and the old program did not show the symptom again: it passed 56 repetitions. Three others failed on cores with a load
+average of over 100, two of them on the page of delays that is described below, and one because its start took 80 s. A replica that never became ready,
+or a bridge that stopped paying, would have looked the same. The next failure will print which wait it was.
+
 ## A search for rare failures, with 260 jobs
 
 About every second complete run failed, each time in another test. Nine cores of a shared machine therefore repeated the tests for 70
