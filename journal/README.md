@@ -92,6 +92,7 @@ at the time of its writing. For today's behaviour, read the [manual](../docs/REA
 - [fleet-second-review](fleet-second-review.md): The second review, on real processes.
 - [fleet-third-review](fleet-third-review.md): The third review, of the second one's fixes.
 - [fleet-fourth-review](fleet-fourth-review.md): The fourth review: a delay bound without a margin, fewer copies, and floods.
+- [fleet-fifth-review](fleet-fifth-review.md): The fifth review: five ways around the fourth one's bound, and its changed tests.
 
 ## The reference rollup
 

@@ -26,12 +26,15 @@ type fallback struct {
 }
 
 // creditFinishedJob gives the oldest epoch P more. At most P is saved, because the bound of an epoch that is proposed
-// later does not count this job's bond. A retained proof counts for nothing, because its bond may have counted before.
+// later does not count this job's bond. A retained proof counts for nothing, because its bond may have counted before,
+// and neither does a further job of the same proof.
 func (p *Planner) creditFinishedJob(j *Job) {
 	f := &p.fallback
-	if f.dueTime.IsZero() || j.Rank.Class != fleet.ClassRequired || j.Rank.Epoch != f.epoch || !j.HasOwnWrap {
+	if f.dueTime.IsZero() || j.Rank.Class != fleet.ClassRequired || j.Rank.Epoch != f.epoch || !j.HasOwnWrap ||
+		j.proof.isCredited {
 		return
 	}
+	j.proof.isCredited = true
 	f.dueTime, f.hasCreditedJob = p.now.Add(min(f.dueTime.Sub(p.now), 0)+p.model.Total), true
 }
 
@@ -69,10 +72,12 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 			return
 		}
 		if f.job = f.original; p.needsSecondProof(f.original) {
-			f.job = p.newJob(f.original.Job, f.original.Rank, true)
-			p.adoptExecutorWork(f.job.proof, f.original.proof)
+			p.startSecondProof()
 		}
 		f.job.proof.excludesKeyless = true
+	}
+	if f.job == f.original && p.keylessSlotCount > 0 && p.areExecutorsFailing() {
+		p.startSecondProof()
 	}
 	if f.job == f.original {
 		return
@@ -82,6 +87,20 @@ func (p *Planner) reviewFallback(elapsedTime time.Duration) {
 		p.replaceTrace(f.job, f.original.trace)
 	}
 	p.chargeWaitTime(f.job, elapsedTime)
+}
+
+// startSecondProof leaves the fallback's original job to the keyless workers.
+func (p *Planner) startSecondProof() {
+	f := &p.fallback
+	f.job = p.newJob(f.original.Job, f.original.Rank, true)
+	f.job.proof.excludesKeyless, f.original.proof.excludesKeyless = true, false
+	p.adoptExecutorWork(f.job.proof, f.original.proof)
+}
+
+// areExecutorsFailing reports whether the executors are far slower than the workers, or have used up the time of their
+// job. Honest workers must then be able to finish it.
+func (p *Planner) areExecutorsFailing() bool {
+	return p.executorSpeed < p.typicalSpeed/slowFactor || p.now.Sub(p.fallback.dueTime) > p.model.Total
 }
 
 // excludeKeylessWorkers leaves to the executors each proof of which they alone have all leaves, or that they have begun
@@ -108,6 +127,9 @@ func (p *Planner) selectOriginal(group []*Job) *Job {
 	for _, j := range group {
 		switch {
 		case j.proof.excludesKeyless:
+			if p.keylessSlotCount > 0 && p.getUnassignedSteps(j) != 0 {
+				candidates = append(candidates, j)
+			}
 		case p.hasSecondProof(j):
 			return j
 		case j.proof.involvesKeyless || p.keylessSlotCount > 0:
@@ -125,6 +147,9 @@ func (p *Planner) selectOriginal(group []*Job) *Job {
 // needsSecondProof reports whether the keyless workers continue a job beside the executors. They don't begin one for
 // which the executors have half of the slots that a proof can use, because that would double its cost for little gain.
 func (p *Planner) needsSecondProof(j *Job) bool {
+	if j.proof.excludesKeyless {
+		return false
+	}
 	var totalSpeed float64
 	for _, w := range p.executors {
 		if p.isHealthy(w) && w.holdings.Contains(j.Job) {

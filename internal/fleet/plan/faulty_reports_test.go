@@ -125,13 +125,32 @@ func (s *simulation) setSpeeds(speed float64) {
 	}
 }
 
+var executorFaults = map[string]func(*simulation){
+	"crash":        func(s *simulation) { s.KillWorker(1) },
+	"hang":         func(s *simulation) { s.Workers[1].Fault = plantest.FaultHang },
+	"half the CPU": func(s *simulation) { s.setSpeeds(0.5) },
+}
+
+func TestSecondProofHasTimeForAFaultOfTheExecutors(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range executorFaults {
+		for faultTime := time.Duration(0); faultTime < proofCost; faultTime += 300 * ms {
+			s := newSimulation(t, cost.Default, 7, 7, 7)
+			delay := s.measureHeldJob(faultTime, func() { injectFault(s) })
+			require.LessOrEqual(t, delay, proofCost, "%s after %s", name, faultTime)
+		}
+	}
+}
+
+func TestSecondProofOnFewSlotsHasTimeForAFaultOfTheExecutors(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, cost.Default, 1, 1, 1)
+	require.LessOrEqual(t, s.measureHeldJob(0, func() { s.setSpeeds(0.5) }), proofCost)
+}
+
 func TestHeldJobKeepsItsBoundWheneverTheExecutorsAloneDo(t *testing.T) {
 	t.Parallel()
-	for name, injectFault := range map[string]func(*simulation){
-		"crash":        func(s *simulation) { s.KillWorker(1) },
-		"hang":         func(s *simulation) { s.Workers[1].Fault = plantest.FaultHang },
-		"half the CPU": func(s *simulation) { s.setSpeeds(0.5) },
-	} {
+	for name, injectFault := range executorFaults {
 		for _, profile := range []cost.Profile{cost.Default, cost.Expensive} {
 			for _, slotCounts := range [][]int{{7, 7, 7}, {2, 2, 2}, {1, 1, 1}, {1, 20, 1}} {
 				for faultTime := time.Duration(0); faultTime < proofCost*3/5; faultTime += 300 * ms {

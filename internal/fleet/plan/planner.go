@@ -26,11 +26,10 @@ type Planner struct {
 	local              *Worker
 	workers, executors []*Worker
 	keylessSlotCount   int
-	// typicalSpeed is the mean speed of the healthy slots.
-	typicalSpeed float64
-	// dataWait is the mean time for which the tasks until dataWaitTime have waited for their data.
-	dataWait     time.Duration
-	dataWaitTime time.Time
+	// typicalSpeed is the mean speed of the healthy slots, and executorSpeed the median of the executors' slots.
+	typicalSpeed, executorSpeed float64
+	// dataWait covers the tasks of all workers, and executorDataWait those of the executors.
+	dataWait, executorDataWait meanWait
 	// lossCount counts the leaves that have vanished with their keyless workers, and decays over lossWindow.
 	lossCount  float64
 	fallback   fallback
@@ -67,7 +66,7 @@ type Order struct {
 // New returns a planner whose only worker is GetLocalWorker. That one has no slot until its first report.
 func New(layout fleet.Layout, model cost.Model) *Planner {
 	p := &Planner{
-		layout: layout, model: model, typicalSpeed: 1,
+		layout: layout, model: model, typicalSpeed: 1, executorSpeed: 1,
 		proofs: map[proofKey]*proof{}, idleProofs: newProofCache(), unknownProofs: newProofCache(),
 	}
 	p.local = p.AddWorker("local")

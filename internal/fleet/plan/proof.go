@@ -37,6 +37,8 @@ type proof struct {
 	// involvesKeyless means that a keyless worker has had a task or a part of the proof. excludesKeyless means that
 	// none has, and that none may.
 	involvesKeyless, excludesKeyless bool
+	// isCredited means that a job of the proof has advanced fallback.dueTime.
+	isCredited bool
 	// executedEnd is the block index that finished passes have reached.
 	executedEnd int
 	// overhead is the spent part of the budget. A fault resets it, so that the lost blocks can be split again.

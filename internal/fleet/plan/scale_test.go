@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/fleet/cost"
 	"arbiter/internal/fleet/plan"
 	"arbiter/internal/fleet/plan/plantest"
+	"arbiter/internal/harness/knownissue"
 	"arbiter/protocol"
 )
 
@@ -90,7 +91,18 @@ func TestWorkersOfUnequalSpeedsFinishTogether(t *testing.T) {
 	s.requireDelay(50*time.Second, s.submitBacklog(4, 60, fleet.ClassRequired)...) // The work takes 45.7 s.
 }
 
+// Known issue slow-fleet.
 func TestFleetThatIsSlowEverywhereRepeatsNoTask(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 8, 7)
+	s.setSpeeds(0.4)
+	jobs := s.submitBacklog(2, 60, fleet.ClassRequired)
+	isLate := s.waitForJobs(jobs...) > 84*time.Second // The work takes 77.9 s.
+	knownissue.ExpectFailure(t, isLate || s.getTotalCPUTime() > time.Duration(len(jobs))*proofCost*103/100,
+		"the executors repeat the required jobs of a slow fleet")
+}
+
+func TestFleetThatIsSlowEverywhereRepeatsNoOptionalTask(t *testing.T) {
 	t.Parallel()
 	s := newFleet(t, 8, 7)
 	s.StartKeylessWorker(1) // One slot stays free for required jobs.
@@ -105,7 +117,9 @@ func TestRequiredJobsOfASlowFleetLoseAtMostTheExecutorsSlots(t *testing.T) {
 	t.Parallel()
 	s := newFleet(t, 8, 7)
 	s.setSpeeds(0.4)
-	s.requireDelay(94*time.Second, s.submitBacklog(2, 60, fleet.ClassRequired)...) // The workers alone take 107 s.
+	jobs := s.submitBacklog(2, 60, fleet.ClassRequired)
+	s.requireDelay(94*time.Second, jobs...) // The workers alone take 107 s.
+	assert.LessOrEqual(t, s.getTotalCPUTime(), time.Duration(len(jobs))*proofCost*115/100)
 }
 
 func TestWorkersAddNoCostToADisputeOnThreeHosts(t *testing.T) {

@@ -96,7 +96,8 @@ func (r *round) canServe(w *Worker, task request) bool {
 	if task.kind == fleet.KindConfirm {
 		return w == r.local
 	}
-	isTooSlow := r.isSlow(w) && (task.kind != fleet.KindLeaf || scaleDuration(task.horizon, w.speed) < r.getLeafCost(1))
+	isTooSlow := r.isSlow(w, j.proof) &&
+		(task.kind != fleet.KindLeaf || scaleDuration(task.horizon, w.speed) < r.getLeafCost(1))
 	if !r.isAdmitted(j, w) || (r.areExecutorsReserved && w.IsExecutor()) {
 		return false
 	}

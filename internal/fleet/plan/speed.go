@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"arbiter/internal/fleet"
@@ -14,6 +16,8 @@ const (
 	fullSpeed = 0.85
 	// starvedSpeed is above the speed that two slots need for a proof within its cost, in either profile.
 	starvedSpeed = 0.75
+	// A worker is slow if the typical speed is over slowFactor times its own.
+	slowFactor = 4
 	// speedLifetime is the time after which an idle worker gets another chance to show its speed.
 	speedLifetime = 10 * time.Second
 	// overdueFactor times its planned duration, plus stallTimeout, is the time after which a task is stalled, whatever
@@ -68,24 +72,48 @@ func (p *Planner) measureSpeed(r *run) {
 	w.speedTime = p.now
 }
 
+// meanWait is the mean time for which the tasks until sampleTime have waited for their data.
+type meanWait struct {
+	duration   time.Duration
+	sampleTime time.Time
+}
+
+func (m *meanWait) addSample(now time.Time, wait time.Duration) {
+	m.duration, m.sampleTime = m.duration+(wait-m.duration)/8, now
+}
+
+func (m *meanWait) expireSamples(now time.Time) {
+	if now.Sub(m.sampleTime) >= speedLifetime {
+		m.duration = 0
+	}
+}
+
 // measureDataWait follows the report in which a task first has its data.
 func (p *Planner) measureDataWait(r *run) {
 	wait := max(0, p.now.Sub(r.startTime)-r.ElapsedTime)
-	r.dataWait = min(wait, p.getDataTimeout())
-	p.dataWait += (wait - p.dataWait) / 8
-	p.dataWaitTime = p.now
+	r.dataWait = min(wait, p.getDataTimeout(r.proof))
+	p.dataWait.addSample(p.now, wait)
+	if r.worker.IsExecutor() {
+		p.executorDataWait.addSample(p.now, wait)
+	}
 }
 
 // getDataTimeout returns the extra time that a task may wait for its data. When thousands of tasks start at once, they
-// queue at the rollup nodes, and a copy would only lengthen that queue.
-func (p *Planner) getDataTimeout() time.Duration { return min(overdueFactor*p.dataWait, p.model.Total) }
+// queue at the rollup nodes, and a copy would only lengthen that queue. Keyless workers can claim any wait, so theirs
+// do not count for a proof that excludes them.
+func (p *Planner) getDataTimeout(f *proof) time.Duration {
+	wait := p.dataWait
+	if f.excludesKeyless {
+		wait = p.executorDataWait
+	}
+	return min(overdueFactor*wait.duration, p.model.Total)
+}
 
 // reviewSpeeds forgets old measurements, and computes the speed against which a task counts as slow. On a fleet that is
 // slow everywhere, none does.
 func (p *Planner) reviewSpeeds() {
-	if p.now.Sub(p.dataWaitTime) >= speedLifetime {
-		p.dataWait = 0
-	}
+	p.dataWait.expireSamples(p.now)
+	p.executorDataWait.expireSamples(p.now)
 	var sum, slotCount float64
 	for _, w := range p.workers {
 		if p.now.Sub(w.speedTime) >= speedLifetime {
@@ -96,11 +124,36 @@ func (p *Planner) reviewSpeeds() {
 			slotCount += float64(w.slotCount)
 		}
 	}
-	p.typicalSpeed = roundSpeed(sum / max(1, slotCount))
+	p.typicalSpeed, p.executorSpeed = roundSpeed(sum/max(1, slotCount)), roundSpeed(p.getMedianExecutorSpeed())
+}
+
+// getMedianExecutorSpeed returns the speed of the median healthy slot. Executors are few, so one slow executor would
+// lower their mean until it no longer counted as slow.
+func (p *Planner) getMedianExecutorSpeed() float64 {
+	healthy := slices.DeleteFunc(slices.Clone(p.executors), func(w *Worker) bool { return !p.isHealthy(w) })
+	slices.SortFunc(healthy, func(a, b *Worker) int { return cmp.Compare(b.speed, a.speed) })
+	slotCount := 0
+	for _, w := range healthy {
+		slotCount += w.slotCount
+	}
+	for _, w := range healthy {
+		if slotCount -= 2 * w.slotCount; slotCount <= 0 {
+			return w.speed
+		}
+	}
+	return minSpeed
+}
+
+// getTypicalSpeed omits the keyless workers for a proof that excludes them, because they can claim any speed.
+func (p *Planner) getTypicalSpeed(f *proof) float64 {
+	if f.excludesKeyless {
+		return p.executorSpeed
+	}
+	return p.typicalSpeed
 }
 
 // isSlow reports whether a worker would hold up a proof with any task that cannot be cut to its speed.
-func (p *Planner) isSlow(w *Worker) bool { return w.speed < p.typicalSpeed/4 }
+func (p *Planner) isSlow(w *Worker, f *proof) bool { return w.speed < p.getTypicalSpeed(f)/slowFactor }
 
 func (r *run) hasLagged() bool {
 	return r.ElapsedTime-scaleDuration(r.CPUTime, 1/r.plannedSpeed) >= minLag+r.cost/20
@@ -109,7 +162,7 @@ func (r *run) hasLagged() bool {
 // isLate reports whether a copy of a task would finish much earlier. A leaf's copy is expensive, so it must halve the
 // remaining time. With idle slots, splitLongLeaves is less strict.
 func (p *Planner) isLate(r *run) bool {
-	copyTime := scaleDuration(r.cost, 1/p.typicalSpeed)
+	copyTime := scaleDuration(r.cost, 1/p.getTypicalSpeed(r.proof))
 	if r.Kind == fleet.KindLeaf {
 		copyTime *= 2
 	}
@@ -132,7 +185,7 @@ func (p *Planner) markStalledRun(r *run) {
 	}
 	dataTimeout, progressTimeout := r.dataWait, stallTimeout
 	if r.CPUTime == 0 && needsData(r.Kind) && !r.worker.isSilent(p.now) {
-		dataTimeout = p.getDataTimeout()
+		dataTimeout = p.getDataTimeout(r.proof)
 		progressTimeout += dataTimeout
 	}
 	r.isStalled = p.now.Sub(r.progressTime) >= progressTimeout ||

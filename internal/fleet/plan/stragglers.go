@@ -97,7 +97,7 @@ func (r *round) listLongLeaves(jobs []*Job) (leaves []*run, longest time.Duratio
 // isStraggler reports whether a task has been slower than planned for some time, by more than the speeds of healthy
 // machines vary. It is copied and not cancelled, because it may recover.
 func (r *round) isStraggler(leaf *run) bool {
-	return leaf.hasLagged() && leaf.speed < r.typicalSpeed*fullSpeed
+	return leaf.hasLagged() && leaf.speed < r.getTypicalSpeed(leaf.proof)*fullSpeed
 }
 
 // getLoss returns what giving up a leaf takes from its proof's budget. A fault takes nothing, and neither does work
@@ -111,7 +111,7 @@ func (r *round) getLoss(leaf *run) time.Duration {
 
 func (r *round) getRedoTime(leaf *run, splitCount int) time.Duration {
 	joinTime := time.Duration(bits.Len(uint(splitCount-1))) * (r.model.Join() + messageDelay)
-	return scaleDuration(leaf.cost/time.Duration(splitCount)+joinTime, 1/r.typicalSpeed)
+	return scaleDuration(leaf.cost/time.Duration(splitCount)+joinTime, 1/r.getTypicalSpeed(leaf.proof))
 }
 
 // countUsableSlots returns the free slots and those of victims that a job's leaves could get, up to the number of its
