@@ -162,6 +162,7 @@ at the time of its writing. For today's behaviour, read the [manual](../docs/REA
 - [baseline](baseline.md): The first working version's figures.
 - [third-release-figures](third-release-figures.md): The third release's figures, and the hardware's limits.
 - [fourth-release-cost](fourth-release-cost.md): What the fourth release's fixes cost in speed.
+- [fifth-release-figures](fifth-release-figures.md): The fifth release against the fourth and the baseline, with the final time table.
 - [separate-machines](separate-machines.md): Questions that needed separate machines, and their answers.
 - [three-host-cpu](three-host-cpu.md): Where the CPU time of three hosts goes.
 - [time-table](time-table.md): How the benchmark measures where the time of proving goes.
