@@ -123,6 +123,15 @@ only 70-150 MB/s there, so **200 MB/s was not measured with real voters**. The l
 
 **With an object store on saturated cores the target is still missed.** The writer got a quarter of a core there, and needs more.
 
+The same load on cores that ran nothing else, one run each:
+
+| Store | Cores | Load, MB/s | Largest age |
+|---|---|---|---|
+| directory | 5; 20 | 250; 720 | 0.77; 0.51 s |
+| SeaweedFS on the same cores | 8; 20 | 260; 560 | **4.0; 2.2 s**, rising until the load ended after 7 and 3 s |
+
+So a directory meets the target, and SeaweedFS does not take such a flood. A store on other machines is unmeasured.
+
 **Wrong guesses.** A buffer of 4 MB in place of 256 KB, to save hand-overs to the S3 client's goroutine, changed nothing (4.2 against 4.1 s).
 Twelve parts seemed useless too, until the writer ran without the load beside it. One run with SeaweedFS archived nothing, because it began
 within that server's slow start.

@@ -169,6 +169,9 @@ and 80% of the link is missed.** A voter would have to vote before it has verifi
 during the verification without acknowledging. Cheaper digests were not built: a stored digest of each range is a new format, and a suspect
 disk would still be read whole.
 
+On 12 cores that ran nothing else, a voter that was down for 50,000 deposits (8 MB) was ready after 1.4 s. One with an old disk that lacked 50 MB needed 5.9 s, which is
+**13%** of the link. The others' slowest 1% of writes rose from 2-4 ms to 6 ms. Each is one run.
+
 starved-catch-up stays open. `TestPacedStreamFillsTheLinkToAStarvedReceiver` gets 2.8% of the link, and is expected to fail. Only the kernel's
 round trip can tell a scheduler's delay from a queue, and gRPC does not expose a stream's socket.
 

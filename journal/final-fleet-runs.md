@@ -52,3 +52,25 @@ reads the roles 2 s before it freezes anything.
 The remaining machine time covered only half of that fleet, so the last column has half of the slots, epochs and attackers: 18 of 61 workers, the scheduler and the
 leader freeze 18 s after the first proof starts. **That row's last run on 1,005 slots therefore precedes the final planner.** The report's 3.0 cores for the scheduler are void,
 as before, because they include the tasks that the frozen executor never recorded.
+
+## After the fifth review
+
+The runs above precede [the fifth review's](fleet-fifth-review.md) five fixes of the planner, and all but the last precede the throttle of the workers' port. No machine time
+was left to repeat them. `scripts/fleet-targets.sh` ran once on that code, 22272c9f, with sleeping workers on a 32-core VM that withheld up to five cores.
+
+| Row | Measured | Target |
+|---|---|---|
+| `disputes`, with the attack's lead | 23.1 s | 25 s |
+| `validity-backlog`; its scheduler | 37.9 s; 1.39 cores and 414 MB | 38 s; 2 cores and 512 MB |
+| `attacked-backlog`, with the lead | 3.6 s | 6 s |
+| `churn` | 1.17 times the limit | 1.25 |
+| `lies-tenth` | 1.11 times the time | 1.3 |
+| `provers-3` | no further proof | 2% |
+
+**Three attempts had too few cores, and missed.**
+
+- A first VM withheld 11 of its 32 cores on average. `new-machines` took 1.0 s there, and `disputes` **25.6 s**. I replaced that VM while `validity-backlog` was running, and
+  kept no log of it.
+- To see whether a lack of cores stalls that row, I ran it on ten cores. It finished, in **72 s**.
+- The three-host rows then ran on the second VM, which by then withheld 0.7-2.6 of each host's 8 cores: one attacker **4.02 s**, a lost host 4.56 s, `expensive` 10.3 s, the
+  flood **3.005 s**, and 500 identities **88 s**. [fifth-release-figures.md](fifth-release-figures.md) has the same code on a quiet machine.
