@@ -134,3 +134,5 @@ of the jobs' times.
 
 The output now ends with the assertions of each failed job, because the logs of an end-to-end test's processes had displaced them from an
 excerpt.
+
+Three complete runs in fresh clones then passed, in 755, 765 and 752 s. The first preceded the fleet's fifth review, and the others had 22272c9f.

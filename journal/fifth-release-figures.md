@@ -122,7 +122,10 @@ One run each at f6ca27ee, between the runs above. 869c424 has neither workers no
 | `churn`† | 106.43 | 90.66 |
 | `long-exit` | 12.49, against 10.2 in an earlier run; a root waits 0.10 | |
 
+**`long-exit-lost-host` first gave no result.** My timeout of 200 s ended it, and was too short. It then ran once at 22272c9f on another idle machine, for six minutes:
+32.6 s, against 28.8 s in an earlier run, and a root waited 0.11 s.
+
 ## Not measured
 
-**`long-exit-lost-host` gave no result.** My timeout of 200 s ended it, and was too short: `long-exit` needs 167 s for two fifths of the withdrawals. There was no time for `provers*`,
+There was no time for `provers*`,
 the other long rows, the load search or etcd's failover. [performance.md](../docs/performance.md) marks each figure that is older.
